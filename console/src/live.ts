@@ -44,7 +44,7 @@ export function useLive(caller: Caller) {
   // A controller that comes back may have another show under the same version.
   const connection = error === undefined && health && `${health.controller.name} ${health.show_version}`;
   const show = usePoll<Show>("/show?unconfirmed=true", null, connection).value;
-  if (show) setTimeOfDayOffset(show.time_of_day_offset_s);
+  if (show) setTimeOfDayOffset(health?.time_of_day_offset_s ?? show.time_of_day_offset_s);
   const topology = usePoll<Topology>("/topology?unconfirmed=true", null, connection).value;
   const plant = useMemo(() => show && topology && new Plant(show, topology), [show, topology]);
   // A second's lag would let the views contradict the verdict, so news of it brings the rest at once.

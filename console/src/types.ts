@@ -91,6 +91,7 @@ export interface Alarm {
 export interface Health {
   muted_outputs: number;
   time: string | null;
+  time_of_day_offset_s?: number;
   age_ms: number;
   verdict: Verdict;
   grandmaster: string | null;

@@ -29,6 +29,7 @@ Json health_of(Service& service) {
   view["peers"] = Json::array();
   for (const http::Address& peer : service.router.access().peers()) view["peers"].push_back(peer.url());
   view["show_version"] = service.version;
+  view["time_of_day_offset_s"] = service.lookout.time_zone().offset() / 1s;
   view["rehearsal"] = service.launcher.has_value();
   for (const auto& add_to : service.health_additions) add_to(view);
   return view;

@@ -181,3 +181,15 @@ def test_undo_takes_back_the_delay_of_another_makers_stream(api, page):
     page.press("Undo")
     eventually(lambda: set(delays(api).values()) == {0})
     assert api.routes("wedge") == {("wedge", 1, "visitor")}
+
+
+@pytest.mark.rig
+def test_the_time_of_day_follows_a_new_timescale(api, page):
+    assert api.get("/health")["time_of_day_offset_s"] == api.get("/show")["time_of_day_offset_s"]
+    page.run("""
+      const real = window.fetch, news = { time: "2030-01-01T01:02:00Z", time_of_day_offset_s: 3 };
+      window.fetch = async (url, options) => {
+        const response = await real(url, options);
+        return url.endsWith("/health") ? new Response(JSON.stringify({ ...(await response.json()), ...news })) : response;
+      };""")
+    page.shows("header time", "01:02:03")
