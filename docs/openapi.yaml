@@ -1103,7 +1103,7 @@ components:
       type: object
       properties:
         key: { type: string, description: The same for as long as the cause is }
-        cause: { enum: [cable-cut, switch-down, path-down, zone-down, node-lost, loss, skew, margin, gaps, out-of-place, no-grandmaster, no-backup, backup-source, split-sources, clock-adrift, wrong-time, store, duplicate, not-understood, wrong-key, other-show, disk, round-trip, reference, input, fork, silence, clipping] }
+        cause: { enum: [cable-cut, switch-down, path-down, zone-down, node-lost, loss, skew, margin, gaps, out-of-place, no-grandmaster, no-backup, backup-source, split-sources, clock-adrift, wrong-time, store, duplicate, not-understood, wrong-key, other-show, disk, round-trip, reference, input, fork, silence, clipping, activation] }
         severity: { enum: [warning, unprotected, failing] }
         title: *text
         effect: *text
@@ -1159,6 +1159,7 @@ components:
         controller: { $ref: "#/components/schemas/Controller" }
         peers: { type: array, items: *text, description: The APIs of all the show's controllers if it has several }
         show_version: { type: integer, description: Changes when the answers of /show and /topology do }
+        time_of_day_offset_s: { type: integer, description: How far the time of day is ahead of show time }
         rehearsal: { type: boolean, description: Faults can be injected }
     Latencies:
       type: object

@@ -48,6 +48,7 @@ enum class Cause : std::uint8_t {
   clipping,
   backup_source,  ///< routes play from their backup, or their backup does not arrive
   split_sources,  ///< outputs with the same two sources are not on the same one
+  activation,     ///< one that an NMOS client had scheduled has failed
 };
 
 struct Alarm {
@@ -96,10 +97,11 @@ constexpr std::string_view name(Severity severity) {
 
 constexpr std::string_view name(Cause cause) {
   constexpr std::string_view kNames[] = {
-      "cable-cut", "switch-down", "path-down",      "zone-down",      "node-lost",  "loss",          "skew",
-      "margin",    "gaps",        "out-of-place",   "no-grandmaster", "no-backup",  "clock-adrift",  "wrong-time",
-      "store",     "duplicate",   "not-understood", "wrong-key",      "other-show", "disk",          "round-trip",
-      "reference", "input",       "fork",           "silence",        "clipping",   "backup-source", "split-sources"};
+      "cable-cut",    "switch-down", "path-down",     "zone-down",     "node-lost",      "loss",
+      "skew",         "margin",      "gaps",          "out-of-place",  "no-grandmaster", "no-backup",
+      "clock-adrift", "wrong-time",  "store",         "duplicate",     "not-understood", "wrong-key",
+      "other-show",   "disk",        "round-trip",    "reference",     "input",          "fork",
+      "silence",      "clipping",    "backup-source", "split-sources", "activation"};
   return kNames[static_cast<int>(cause)];
 }
 

@@ -82,6 +82,22 @@ Wording wording_of(Kind kind) {
           "The show plays on, but changes may not be acknowledged or kept there.", "Check the disk."};
 }
 
+Alarm alarm_of(const show::Show& show, const std::vector<FailedActivation>& failed) {
+  const FailedActivation& first = failed.front();
+  const std::string more = failed.size() > 1 ? fmt::format(" and {} more", failed.size() - 1) : "";
+  Alarm alarm{"",
+              Cause::activation,
+              Severity::warning,
+              fmt::format("A scheduled NMOS activation has failed at {}:{}{}", show.nodes[first.device].name,
+                          first.output + 1, more),
+              "Those outputs did not switch.",
+              first.reason + ". Patch them, or activate them again."};
+  for (const FailedActivation& each : failed) {
+    if (std::ranges::count(alarm.nodes, each.device) == 0) alarm.nodes.push_back(each.device);
+  }
+  return alarm;
+}
+
 }  // namespace
 
 void find_control_trouble(const show::Show& show, const Survey& survey, std::vector<Alarm>& alarms) {
@@ -106,6 +122,7 @@ void find_control_trouble(const show::Show& show, const Survey& survey, std::vec
     alarm.advice = detail.empty() ? words.advice : fmt::format("{}. {}", detail, words.advice);
     alarms.push_back(std::move(alarm));
   }
+  if (!survey.failed_activations.empty()) alarms.push_back(alarm_of(show, survey.failed_activations));
   if (!survey.keys.trouble.empty()) {
     alarms.push_back({"file", Cause::wrong_key, Severity::warning, "The controller cannot use its key file",
                       "It goes on with the keys that it read before, and could not start again.",

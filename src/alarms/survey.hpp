@@ -8,6 +8,13 @@
 
 namespace corvane::alarms {
 
+/// A scheduled NMOS activation that did not take effect.
+struct FailedActivation {
+  NodeId device = 0;
+  std::uint32_t output = 0;
+  std::string reason;
+};
+
 struct Survey {
   control::Leadership leadership;
   std::optional<ShowTime> time;
@@ -16,6 +23,7 @@ struct Survey {
   std::vector<control::Notice> colleagues{};
   std::vector<control::Trouble> troubles{};
   control::KeyProgress keys{};
+  std::vector<FailedActivation> failed_activations{};  ///< of() leaves these to the NMOS node
 
   static Survey of(const control::ControllerApi& desk) {
     return {desk.leadership(), desk.show_time(), desk.devices(), desk.notices(std::nullopt),

@@ -85,6 +85,7 @@ void StatusPoller::look() {
 void StatusPoller::take(alarms::Survey survey) {
   const Duration at = now();
   survey_ = std::move(survey);
+  if (complete_survey) complete_survey(survey_);
   // Held still, so that the time at which an alarm began does not flicker between two seconds.
   if (survey_.time && (!origin_ || abs(*survey_.time - at - *origin_) > 500ms)) origin_ = *survey_.time - at;
   patch_digest_ = digest_of(survey_.devices);

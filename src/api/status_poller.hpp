@@ -18,6 +18,9 @@ class StatusPoller {
   /// Before the server starts.
   void subscribe(std::function<void(const alarms::Change&)> listener) { listeners_.push_back(std::move(listener)); }
 
+  /// Before the server starts. Adds to each survey what only the web service knows.
+  std::function<void(alarms::Survey&)> complete_survey;
+
   /// The show has changed, and none of its lists has become shorter.
   void follow_show(NodeId home);
 

@@ -65,8 +65,9 @@ class Registry(ThreadingHTTPServer):
                 status = 500
             elif body:
                 posted = json.loads(body)
-                status = 200 if posted["data"]["id"] in registry.resources else 201
-                registry.resources[posted["data"]["id"]] = posted
+                known = registry.resources.get(posted["data"]["id"])
+                status = 201 if not known else 200 if known["data"].get("device_id") == posted["data"].get("device_id") else 400
+                registry.resources[posted["data"]["id"]] = known if status == 400 else posted
             else:
                 status = 200 if self.path.rpartition("/")[2] in registry.resources else 404
                 registry.heartbeats.append(status)
@@ -74,7 +75,9 @@ class Registry(ThreadingHTTPServer):
             self.end_headers()
 
         def do_DELETE(self):
-            self.server.resources.clear()
+            if "/nodes/" in self.path:
+                self.server.resources.clear()
+            self.server.resources.pop(self.path.rpartition("/")[2], None)
             self.send_response(204)
             self.end_headers()
 

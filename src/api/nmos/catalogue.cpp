@@ -104,10 +104,18 @@ bool Catalogue::follow_show() {
       for (const char* key : {"version", "subscription", "clocks"}) {
         if (old && resource.contains(key)) resource[key] = old.mapped()[key];
       }
-      if (!old || old.mapped() != resource) publish(static_cast<Kind>(kind), resource);
+      const bool is_redescribed = static_cast<Kind>(kind) == Kind::sender && has_new_sdp(id);
+      if (!old || old.mapped() != resource || is_redescribed) publish(static_cast<Kind>(kind), resource);
     }
   }
   return std::ranges::any_of(before, [](const auto& gone) { return !gone.empty(); });
+}
+
+/// Since it was last asked. An SDP has more than the resource does, such as the packet time.
+bool Catalogue::has_new_sdp(const std::string& sender) {
+  const show::Stream& stream = show_.streams[terminals_.at(sender).index];
+  const std::string sdp = wire::write_sdp(media::describe(stream.name, stream.media, {0, show_.timing.domain}));
+  return std::exchange(sdps_[sender], sdp) != sdp;
 }
 
 std::string Catalogue::id_of(Kind kind, Uid uid, std::uint32_t output) const {

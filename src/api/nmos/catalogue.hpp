@@ -62,6 +62,7 @@ class Catalogue {
   void add_device(NodeId node, const std::string& url);
   void add_stream(const show::Stream& stream, const std::string& url);
   void add_terminal(const Terminal& terminal, const std::string& label, Json body);
+  bool has_new_sdp(const std::string& sender);
   void publish(Kind kind, Json& resource);
 
   const show::Show& show_;
@@ -69,6 +70,7 @@ class Catalogue {
   Listener listener_;
   std::array<std::map<std::string, Json>, kKindNames.size()> resources_;
   std::map<std::string, Terminal> terminals_;
+  std::map<std::string, std::string> sdps_;  ///< by sender, as far as the show decides them
   std::int64_t version_ = 0;
 };
 

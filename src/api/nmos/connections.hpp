@@ -33,6 +33,10 @@ class Connections {
   /// False for a receiver that this leader has not heard, if it has edits pending or the store is old.
   bool knows_active(const Terminal& terminal) const;
 
+  /// Why its last scheduled activation did not take effect, or null.
+  Json failure(const Terminal& terminal) const;
+  std::vector<alarms::FailedActivation> recent_failures() const;
+
   /// Just after refresh(). Relative times count from that, so those of one bulk request fall on one sample.
   void patch(const Terminal& terminal, const Json& body, const std::string& who, const Done& done);
 
@@ -66,26 +70,13 @@ class Connections {
     control::Feeds parts;
   };
 
-  /// A route that the activation of another receiver has cut short, which is no choice of the crew's.
-  struct Cut {
-    control::Feed left;
-    std::uint16_t channels = 0;  ///< that it had
-
-    bool has_left(const media::Route& route) const;
+  struct State : Notes {
+    Ticket under_way{};
+    bool is_inherited = false;  ///< the notes were found in the store, and no client has added to them
   };
 
-  /// What the routes do not hold. It is in memory only.
-  struct Notes {
-    Json staged;
-    Json active;                          ///< as last activated here
-    std::optional<media::Stream> stream;  ///< what that played. With any other, the crew has patched since
-    Ticket under_way;
-    std::optional<media::Route> disabled;  ///< what a client switched off, whose channels come back with it
-    bool has_staged_since = false;         ///< the last activation. If not, `staged` follows the crew's patches
-    std::uint16_t channels = 0;            ///< that the last activation patched
-    std::optional<Cut> cut{};
-    std::vector<control::ListedRoute> disabled_parts{};  ///< of `disabled`, with their names and backups
-  };
+  static constexpr char kNoTime[] = "no device has told the controller the show time yet; try again";
+  static constexpr char kRemoved[] = "it has been removed from the show";
 
   const control::ListedDevice* device(NodeId node) const;
   const media::Route* route_feeding(const Terminal& terminal) const;
@@ -94,10 +85,12 @@ class Connections {
   std::optional<media::Route> whole_route_feeding(const Terminal& terminal) const;
   control::Feeds feeds_at_its_time(const Activation& activation) const;
   control::Feeds parts_at_its_time(const Activation& activation) const;
+  control::Feeds left_over(const Activation& activation, const control::Edit& edit) const;
   std::optional<media::Route> route_before(const Terminal& terminal) const;
   std::vector<control::ListedRoute> parts_before(const Terminal& terminal) const;
   const media::Route* active_route(const Terminal& terminal) const;
   Json connected(const Terminal& terminal) const;
+  static control::Patch with_removals(control::Patch patch, const control::Feeds& feeds);
   control::Patch patch_of(const Terminal& terminal, const control::Edit& edit) const;
   std::uint16_t uncut_channels(NodeId node, const media::Route& route) const;
   std::uint16_t channels_again(const Activation& activation, const media::Route& route) const;
@@ -112,12 +105,14 @@ class Connections {
   Duration until(ShowTime time) const;
   Duration until_hand_over(const Activation& activation) const;
 
+  void ask_controller();
   void take(std::vector<control::ListedDevice> devices);
   void follow_route(const Terminal& receiver);
   void announce(const Terminal& terminal, bool activated);
-  void inherit(const Diary::Entries& entries);
+  void inherit(const Diary::Contents& stored);
+  void keep_notes(const std::string& terminal, const Diary::Then& then = {});
   bool is_under_way(const Ticket& ticket);
-  void drop_inherited_but(const std::set<std::string>& kept);
+  void drop_inherited_but(const Diary::Contents& kept);
   std::vector<std::string> early_cues_of(const Terminal& terminal) const;
   std::string keep_early_cue(const Activation& activation);
   void cancel(const Terminal& terminal, const std::string& who, const Done& done);
@@ -136,6 +131,7 @@ class Connections {
   void follow(const Ticket& ticket, const control::Reply& reply, Duration deadline);
   void ask_again(const Ticket& ticket, const control::Reply& reply, Duration deadline, Duration pause);
   void await_table(const Ticket& ticket, const control::Reply& reply, Duration deadline);
+  void note_active(const Ticket& ticket);
   void conclude(const Ticket& ticket, const control::Reply& reply);
   void let_go(const Ticket& ticket);
   void abandon(const Ticket& ticket, const Answer& answer);
@@ -144,13 +140,14 @@ class Connections {
   Catalogue& catalogue_;
   Diary diary_{service_};
   EarlyCues early_cues_{service_};
-  std::uint64_t diary_epoch_ = 0;  ///< of the spell of leadership in which it was last read
+  std::uint64_t diary_epoch_ = 0;    ///< of the spell of leadership in which it was last read
+  bool has_new_leadership_ = false;  ///< since the store was read. A store that proves old says so in that way
   control::Leadership leadership_;
   std::optional<ShowTime> time_;
   Duration refreshed_{};
   std::vector<control::ListedDevice> devices_;
   std::vector<std::function<void()>> waiting_;
-  std::map<std::string, Notes> notes_;
+  std::map<std::string, State> notes_;
   std::map<ShowTime, int> salvos_;  ///< how many activations are under way for each time
 };
 

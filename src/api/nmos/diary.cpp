@@ -6,13 +6,19 @@ namespace corvane::api::nmos {
 namespace {
 
 const std::string kPrefix = control::Memos::kScheduled;
+const std::string kNotesPrefix = control::Memos::kNmosNotes;
 
 constexpr Duration kPatience = 5s;
 constexpr Duration kGlance = 2ms;
 
 }  // namespace
 
-void Diary::write(const std::string& terminal, const Entry* entry, const std::function<void(bool)>& then) {
+void Diary::begin(std::uint64_t epoch, const Contents& contents) {
+  epoch_ = epoch;
+  written_notes_ = {contents.notes.begin(), contents.notes.end()};
+}
+
+void Diary::write(const std::string& terminal, const Entry* entry, const Then& then) {
   std::optional<std::string> text;
   if (entry) {
     Json fields =
@@ -20,13 +26,23 @@ void Diary::write(const std::string& terminal, const Entry* entry, const std::fu
     if (entry->stream) fields.push_back(*entry->stream);
     text = text_of(fields);
   }
+  keep(kPrefix + terminal, text, then);
+}
+
+void Diary::write_notes(const std::string& terminal, const Notes& notes, const Then& then) {
+  const std::optional<std::string> text = stored_text(notes);
+  if (std::exchange(written_notes_[terminal], text) != text) return keep(kNotesPrefix + terminal, text, then);
+  if (then) await(kNotesPrefix + terminal, epoch_, StatusPoller::now() + kPatience, then);
+}
+
+void Diary::keep(const std::string& memo, const std::optional<std::string>& text, const Then& then) {
   service_.hatch.ask(
-      [memo = kPrefix + terminal, text, epoch = epoch_](control::ControllerApi& desk) {
+      [memo, text, epoch = epoch_](control::ControllerApi& desk) {
         if (desk.leadership().epoch == epoch) desk.keep_memo(memo, text);
         return epoch;
       },
       [=, this](std::uint64_t epoch) {
-        if (then) await(kPrefix + terminal, epoch, StatusPoller::now() + kPatience, then);
+        if (then) await(memo, epoch, StatusPoller::now() + kPatience, then);
       });
 }
 
@@ -43,26 +59,19 @@ void Diary::await(const std::string& memo, std::uint64_t epoch, Duration deadlin
       });
 }
 
-std::set<std::string> Diary::terminals(const control::ControllerApi& desk) {
-  std::set<std::string> terminals;
+Diary::Contents Diary::read(const control::ControllerApi& desk) {
+  Contents contents;
   for (const auto& [memo, text] : desk.memos()) {
-    if (memo.starts_with(kPrefix)) terminals.insert(memo.substr(kPrefix.size()));
-  }
-  return terminals;
-}
-
-Diary::Entries Diary::read(const control::ControllerApi& desk) {
-  Entries entries;
-  for (const auto& [memo, text] : desk.memos()) {
+    if (memo.starts_with(kNotesPrefix)) contents.notes[memo.substr(kNotesPrefix.size())] = text;
     if (!memo.starts_with(kPrefix)) continue;
     Json fields = Json::parse(text);
-    Entry& entry = entries[memo.substr(kPrefix.size())] = {
+    Entry& entry = contents.scheduled[memo.substr(kPrefix.size())] = {
         fields[0], fields[1], ShowTime{fields[2].get<std::int64_t>()},
         fields[3], fields[4], ShowTime{fields[fields.size() > 5 ? 5 : 2].get<std::int64_t>()}};
     if (fields.size() > 6) entry.stream = fields[6].get<Uid>();
     entry.was_submitted = desk.reply(entry.request).has_value();
   }
-  return entries;
+  return contents;
 }
 
 }  // namespace corvane::api::nmos

@@ -1,8 +1,7 @@
-// The scheduled activations, in the controller's store, so that a restart or a successor still carries them out.
+// The scheduled activations and the notes, in the controller's store, where a restart or a successor finds them.
 #pragma once
 
-#include <set>
-
+#include "api/nmos/notes.hpp"
 #include "api/service.hpp"
 
 namespace corvane::api::nmos {
@@ -24,23 +23,33 @@ class Diary {
   /// By a sender's or a receiver's id.
   using Entries = std::map<std::string, Entry>;
 
+  struct Contents {
+    Entries scheduled;
+    std::map<std::string, std::string> notes;  ///< as stored_text() gives them, by the same ids
+  };
+  using Then = std::function<void(bool saved)>;
+
   explicit Diary(Service& service) : service_(service) {}
 
   /// Of the spell of leadership in which the entries were read. Nothing is written in any other.
-  void set_epoch(std::uint64_t epoch) { epoch_ = epoch; }
+  void begin(std::uint64_t epoch, const Contents& contents);
 
   /// Without `entry`, strikes it out. `then` is told whether the store has that.
-  void write(const std::string& terminal, const Entry* entry, const std::function<void(bool saved)>& then = {});
+  void write(const std::string& terminal, const Entry* entry, const Then& then = {});
+
+  /// Likewise. It writes nothing if they are as they were.
+  void write_notes(const std::string& terminal, const Notes& notes, const Then& then = {});
 
   /// On the controller's thread.
-  static Entries read(const control::ControllerApi& desk);
-  static std::set<std::string> terminals(const control::ControllerApi& desk);
+  static Contents read(const control::ControllerApi& desk);
 
  private:
+  void keep(const std::string& memo, const std::optional<std::string>& text, const Then& then);
   void await(const std::string& memo, std::uint64_t epoch, Duration deadline, const std::function<void(bool)>& then);
 
   Service& service_;
   std::uint64_t epoch_ = 0;
+  std::map<std::string, std::optional<std::string>> written_notes_;
 };
 
 }  // namespace corvane::api::nmos

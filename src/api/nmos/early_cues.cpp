@@ -49,13 +49,13 @@ bool EarlyCues::take_place(NodeId node, const control::Request& cue) {
 }
 
 std::string EarlyCues::keep(const control::ListedDevice& device, std::uint32_t output, const Diary::Entry& activation,
-                            const std::optional<control::Edit>& edit) {
+                            const control::Patch& patch) {
   std::vector<std::string> others = of(device, output);
-  if (!edit) {
+  if (patch.edits.empty()) {
     withdraw(others, activation.who);
     return {};
   }
-  control::Request request{activation.request, activation.who, control::Patch{{*edit}}, activation.at};
+  control::Request request{activation.request, activation.who, patch, activation.at};
   request.id = fmt::format("{}{:016x}-{:x}", prefix_of(output), digest_of_request(request), device.same_routes_since);
   const bool is_armed =
       std::erase_if(others, [&](const std::string& it) { return stem_of(it) == stem_of(request.id); }) > 0;
@@ -64,7 +64,7 @@ std::string EarlyCues::keep(const control::ListedDevice& device, std::uint32_t o
   if (is_armed || std::ranges::count(troubles, control::Trouble::Kind::second_store, &control::Trouble::kind) == 0)
     return {};
   const bool is_soon = activation.at - kHeavyLead < service_.lookout.survey().time;
-  if (!(is_soon || is_light(*edit)) || !take_place(device.node, request)) return {};
+  if (!(is_soon || is_light(patch.edits.front())) || !take_place(device.node, request)) return {};
   service_.hatch.ask(
       [request, version = service_.version](control::ControllerApi& desk) mutable {
         request.ticket = desk.ticket();

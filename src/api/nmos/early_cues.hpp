@@ -17,7 +17,7 @@ class EarlyCues {
   /// Arms one only while a controller with another store is running, and it leaves the crew room. Returns its id if it
   /// does so now.
   std::string keep(const control::ListedDevice& device, std::uint32_t output, const Diary::Entry& activation,
-                   const std::optional<control::Edit>& edit);
+                   const control::Patch& patch);
 
   /// Calls `then` once the receiver has that cue, or will not have it soon.
   void await(const std::string& cue, Duration deadline, const std::function<void()>& then);

@@ -88,6 +88,9 @@ Node::Node(Service& service, const http::Address& address, Discovery discovery)
   service.hatch.subscribe([this](const control::Event& event) {
     if (const auto* now = std::get_if<control::Leadership>(&event); now && !now->leading) registrar_.lead(false);
   });
+  service.lookout.complete_survey = [this](alarms::Survey& it) {
+    it.failed_activations = connections_.recent_failures();
+  };
   watch();
   service.server->start(door_);
 }
@@ -202,7 +205,14 @@ void Node::patch_in_bulk(const Call& call, Kind kind, const Json& entries) {
   if (entries.empty()) return call.answer(entries);
   const auto results = std::make_shared<Json>(entries.size(), Json());
   const auto left = std::make_shared<std::size_t>(entries.size());
+  // From the lowest output up, so that a wide stream does not take the output of another entry's receiver.
+  std::multimap<std::uint32_t, std::size_t> by_output;
   for (std::size_t i = 0; i < entries.size(); ++i) {
+    const Terminal* terminal = catalogue_.terminal(kind, entries[i]["id"]);
+    by_output.emplace(terminal ? terminal->index : 0, i);
+  }
+  for (const auto& each : by_output) {
+    const std::size_t i = each.second;
     const std::string id = entries[i]["id"];
     const auto done = [=](const Answer& answer) {
       Json& result = (*results)[i] = {{"id", id}, {"code", answer.status}};
@@ -221,7 +231,10 @@ void Node::serve_monitors(Kind kind) {
   add_terminal("GET", kind, path + "/{id}", [this](const Call& call, const Terminal& terminal, auto) {
     when_fresh(call, [this, call, &terminal] {
       monitors_.observe(connections_.devices(), StatusPoller::now());
-      call.answer(monitors_.view(terminal));
+      Json view = monitors_.view(terminal);
+      if (Json failure = connections_.failure(terminal); !failure.is_null())
+        view["failedActivation"] = std::move(failure);
+      call.answer(view);
     });
   });
 }

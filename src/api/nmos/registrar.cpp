@@ -33,6 +33,8 @@ void Registrar::offer(Kind kind, const Json& resource) {
   const Key key{kind, resource["id"]};
   const std::scoped_lock lock(mutex_);
   bodies_[key] = text_of({{"type", name(kind)}, {"data", resource}});
+  const std::string device = resource.value("device_id", "");
+  if (std::exchange(devices_.try_emplace(key, device).first->second, device) != device) moved_.insert(key);
   unsent_.insert(key);
   changed_.notify_all();
 }
@@ -120,7 +122,10 @@ bool Registrar::send_one(const http::Address& registry) {
   std::unique_lock lock(mutex_);
   if (unsent_.empty()) return true;
   const Key key = unsent_.extract(unsent_.begin()).value();
-  const std::string body = bodies_.contains(key) ? bodies_[key] : "";
+  // IS-04, "Behaviour: Registration": a resource's parent cannot be modified, so the resource is deleted first.
+  const bool has_moved = moved_.erase(key) > 0;
+  if (has_moved) unsent_.insert(key);
+  const std::string body = bodies_.contains(key) && !has_moved ? bodies_[key] : "";
   lock.unlock();
   const int status = body.empty()
                          ? exchange(registry, "DELETE", fmt::format("resource/{}s/{}", name(key.first), key.second))
@@ -130,6 +135,7 @@ bool Registrar::send_one(const http::Address& registry) {
   if (status < 500) return true;
   lock.lock();
   unsent_.insert(key);
+  if (has_moved) moved_.insert(key);
   return false;
 }
 

@@ -41,6 +41,8 @@ class Registrar {
   bool leading_ = false;
   std::map<Key, std::string> bodies_;
   std::set<Key> unsent_;
+  std::map<Key, std::string> devices_;  ///< that each belongs to
+  std::set<Key> moved_;                 ///< to another device, since the registry was told
 
   std::jthread thread_;
 };

@@ -16,6 +16,8 @@ class Memos {
   static constexpr std::string_view kPrefix = "memo/";
   /// Of the names of scheduled activations.
   static constexpr char kScheduled[] = "nmos/";
+  /// Of the names of what NMOS clients have staged, switched off or been told.
+  static constexpr char kNmosNotes[] = "nmos-notes/";
   /// Of the names of patches that wait for their edit of the show. Each holds an encoded Request.
   static constexpr char kWaitingPatch[] = "waiting-patch/";
 
@@ -42,7 +44,8 @@ class Memos {
   /// For a store that is old: a leader that it knows nothing of may have cancelled them.
   void drop_inherited_schedules() {
     for (const std::string& name : std::set(inherited_)) {
-      if (name.starts_with(kScheduled) || name.starts_with(kWaitingPatch)) keep(name, std::nullopt);
+      if (name.starts_with(kScheduled) || name.starts_with(kNmosNotes) || name.starts_with(kWaitingPatch))
+        keep(name, std::nullopt);
     }
   }
 
