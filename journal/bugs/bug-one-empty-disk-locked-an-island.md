@@ -1,4 +1,4 @@
-# One empty disk locked a whole island (partly open)
+# One empty disk locked a whole island
 
 **Seen.** Half of a split restarted from an earlier file with no controller. One amplifier had an empty disk, and the other disks knew of other voters. An amplifier with such a disk locked, 1.87 ms from the other half.
 
@@ -12,4 +12,10 @@
 
 **Test.** `AnIsland.WithOneEmptyDiskGivesNoLockToABoxWhoseDiskKnowsOfOtherVoters`.
 
-**Open** (`empty-box-locks-on-an-island`). The empty box itself still locks, so `time` is still broken. No message carries its neighbours' doubt. The flag for a rival could, but it means `unlocked`, which would mute a healthy plant. That was not tried.
+## The empty box itself
+
+It still locked, as no message carried its neighbours' doubt. Now a ballot does, and the leader's claim takes it to every clock, in a byte that earlier builds send as padding. They say `holdover`, and play.
+
+**Cost.** One box with such a disk keeps a show with no controller in `holdover`, until it starts with that disk emptied, or has gone and another term has begun. Switches of earlier builds do not pass the doubt on.
+
+**Test.** `AnIsland.GivesNoLockToItsOneBoxWithAnEmptyDisk`.

@@ -1,4 +1,4 @@
-# A voter that relayed lost its vote (partly open)
+# A voter that relayed lost its vote
 
 **Seen.** Behind transparent switches, the witness's trunk grew by 15 µs each way, and then the grandmaster died. Every clock stayed `unlocked`, with two voters of three up.
 
@@ -12,4 +12,13 @@
 
 **Test.** `AWitness.ThatRelaysBeyondALongerTrunkStillGivesTheBackupItsQuorum`.
 
-**Open** (`accepted-trunk-is-doubted-at-failover`). The clocks beyond that trunk still have no lock, since `accept-cable` covers only the way to the master of the moment. The way to another clock includes that clock's cable, of which the crew has said nothing. No fix was tried.
+## The accepted trunk
+
+The clocks beyond that trunk still had no lock, since `accept-cable` covers only the way to the master of the moment.
+
+To accept the same growth on the way to any clock would be wrong: the growth may have been in the old leader's own cable. So the follower asks the new leader how long its own way to the old one was.
+In a tree, the difference between the two ways lies between the two clocks. If the crew accepted the longer way, and that difference is the whole growth of the new one, that is accepted too.
+
+The crew must still accept again if both clocks lie behind different lengthened cables, or if they did not both measure the old leader in the last 10 s. The `round-trip` alarm says so.
+
+**Test.** `AnAcceptedTrunk.*`.

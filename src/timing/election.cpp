@@ -381,6 +381,7 @@ void Election::lead(LocalTime now, TermId predecessor) {
     claim_.reign.seniority = seniority_;
     claim_.reign.provisional = last_reign_.provisional;
     claim_.reign.has_rival = last_reign_.has_rival;
+    claim_.reign.has_doubted_voters = last_reign_.has_doubted_voters;
     // After an acting leader nobody is locked, and a lock taken before the votes are in might not last until then.
     if (!had_grandmaster()) estimate_->uncertainty.inherited = std::max(estimate_->uncertainty.inherited, kLockedNs);
     std::optional<LocalTime> rivals_end;
@@ -432,6 +433,9 @@ void Election::pulse(LocalTime now) {
 void Election::take_votes(const VoteCollector::Result& votes, LocalTime now) {
   claim_.reign.support = votes.support;
   last_reign_.has_rival = claim_.reign.has_rival = votes.has_rival;
+  // A new leader keeps its predecessor's doubt until every ballot has had time to come.
+  if (votes.doubts_voters || tenure(now) > graced(kHoldoverWarrant))
+    last_reign_.has_doubted_voters = claim_.reign.has_doubted_voters = votes.doubts_voters;
   if (!estimate_ && votes.has_listened) listened_for_ = claim_.reign.id;
   if (!estimate_) policy_->note_votes_for_proposal(votes, now);
   if (!estimate_ && grandmaster(now) != 0 && (votes.has_device || !settings_.has_devices)) found(now);

@@ -102,6 +102,9 @@ class Election {
   /// Whether the leader behind estimate() knew of another, with a quorum of other voters.
   bool had_rival() const { return last_reign_.has_rival; }
 
+  /// Whether that leader had heard from a clock whose disk knows of other voters.
+  bool had_doubted_voters() const { return last_reign_.has_doubted_voters; }
+
   /// True if this grandmaster could found a time by now, had it not given way to a better one's proposal. For any other
   /// clock, if it has heard proposals and no time for as long.
   bool has_listened_for_others(LocalTime now) const;

@@ -21,7 +21,10 @@ enum class Tag : std::uint64_t {
   serving,
   course,
   seats,
-  vote  // The next number is taken: earlier builds send it.
+  vote,
+  lengthened_link,  // only earlier builds send it
+  cabling_query,
+  cabling_answer
 };
 constexpr std::size_t kTagSize = 6;
 
@@ -62,7 +65,8 @@ void wide_field(ByteReader& in, float& value) {
 
 void claim_fields(auto& field, auto& claim, Layout layout) {
   auto& [id, office, backed, held, provisional, seniority, rivals_end, support, voter_list, pledger_list, leader,
-         predecessor, released, failing, is_guess, has_rival, replaced_seats, pulsed_at] = claim.reign;
+         predecessor, released, failing, is_guess, has_rival, has_doubted_voters, replaced_seats, pulsed_at] =
+      claim.reign;
   bool unused = false;
   if (layout == Layout::present)
     flag_fields(field, has_rival, is_guess, unused, backed, held, provisional, released, failing);
@@ -78,6 +82,7 @@ void claim_fields(auto& field, auto& claim, Layout layout) {
   for (auto* variance : {&error.offset_variance, &error.rate_variance})
     layout == Layout::present ? field(*variance) : wide_field(field, *variance);
   field(error.reach, error.surprise, error.as_of, error.linked_at, error.steered, pull_ppb);
+  if (layout == Layout::present) flag_fields(field, has_doubted_voters);  // in what earlier builds send as padding
 }
 
 /// What a later build adds to a claim in the first layout.
@@ -112,6 +117,19 @@ void vote_fields(auto& field, auto& vote) {
   field(vote.voter_list, vote.leader, vote.cast_at, vote.seat, vote.stands_alone);
 }
 
+void span_field(ByteWriter& out, Duration span) { out(span.count()); }
+
+void span_field(ByteReader& in, Duration& span) {
+  Duration::rep count = 0;
+  in(count);
+  span = Duration{count};
+}
+
+void cabling_fields(auto& field, auto& answer) {
+  for (auto* span : {&answer.round_trip, &answer.calibration, &answer.to_third.round_trip}) span_field(field, *span);
+  field(answer.third, answer.to_third.is_accepted);
+}
+
 void echo_fields(auto& field, auto& echo) {
   auto& exchange = echo.exchange;
   field(echo.master, exchange.they_sent, exchange.we_received, exchange.we_sent, exchange.they_received);
@@ -142,6 +160,20 @@ bool is_sane(const Course& course) {
          std::abs(course.time.final_rate) < kWidestRate + kFastestSlew &&
          (ends == LocalTime::never() || in_range(ends)) &&
          in_range(course.time.anchor, ShowTime{course.time.reading.ns / 2});
+}
+
+bool is_sane(const CablingAnswer& answer) {
+  const auto is_short = [](Duration span) { return span > -1s && span < 1s; };
+  return is_short(answer.round_trip) && is_short(answer.calibration) && is_short(answer.to_third.round_trip);
+}
+
+bool read_ballot(ByteReader& in, BallotView& ballot, Layout layout) {
+  in(ballot.reign, ballot.pulse);
+  flag_fields(in, ballot.doubts_voters, ballot.has_listened, ballot.hears_rival, ballot.has_device);
+  if (layout == Layout::present) in(ballot.released);
+  in(ballot.first);
+  ballot.bits = in.rest();
+  return in_range(ballot.pulse);
 }
 
 bool read_claim(ByteReader& in, Extensions& into, std::uint16_t& declaration_age_ms) {
@@ -198,15 +230,18 @@ bool parse_ours(Tag tag, ByteReader& in, Extensions& into, std::uint16_t& declar
       into.answer.emplace();
       in(into.answer->life, into.answer->asked_at);
       return in_range(into.answer->asked_at);
-    case Tag::ballot: {
-      BallotView& ballot = into.ballot.emplace();
-      in(ballot.reign, ballot.pulse);
-      flag_fields(in, ballot.has_listened, ballot.hears_rival, ballot.has_device);
-      if (layout == Layout::present) in(ballot.released);
-      in(ballot.first);
-      ballot.bits = in.rest();
-      return in_range(ballot.pulse);
-    }
+    case Tag::lengthened_link:
+      into.has_lengthened_link = true;
+      return true;
+    case Tag::cabling_query:
+      in(into.cabling_query.emplace().third);
+      return true;
+    case Tag::cabling_answer:
+      cabling_fields(in, into.cabling_answer.emplace());
+      if (!is_sane(*into.cabling_answer)) into.cabling_answer.reset();
+      return true;
+    case Tag::ballot:
+      return read_ballot(in, into.ballot.emplace(), layout);
     case Tag::declaration: {
       DeclarationView& declaration = into.declaration.emplace();
       declaration.age_ms = declaration_age_ms;
@@ -302,11 +337,13 @@ void write(ByteWriter& out, const Answer& answer) {
 void write(ByteWriter& out, const Ballot& ballot, Layout layout) {
   const bool has_listened = ballot.has_listened && layout == Layout::present;
   const bool hears_rival = ballot.hears_rival && layout == Layout::present;
-  if (ballot.voters.bits().empty() && !ballot.has_device && !ballot.released && !has_listened && !hears_rival) return;
+  const bool doubts_voters = ballot.doubts_voters && layout == Layout::present;
+  const bool has_flag = ballot.has_device || ballot.released || has_listened || hears_rival || doubts_voters;
+  if (ballot.voters.bits().empty() && !has_flag) return;
   write_ours(out, Tag::ballot, [&] {
     const Pulse pulse = ballot.voters.bits().empty() ? Pulse{} : ballot.pulse;
     out(ballot.reign, pulse);
-    flag_fields(out, has_listened, hears_rival, ballot.has_device);
+    flag_fields(out, doubts_voters, has_listened, hears_rival, ballot.has_device);
     if (layout == Layout::present) out(ballot.released);
     out(static_cast<std::uint16_t>(ballot.voters.first()));
     out.append(ballot.voters.bits());
@@ -332,6 +369,14 @@ void write(ByteWriter& out, const SeatTable& table) {
 
 void write(ByteWriter& out, const StockVote& vote) {
   write_ours(out, Tag::vote, [&] { vote_fields(out, vote); });
+}
+
+void write(ByteWriter& out, const CablingQuery& query) {
+  write_ours(out, Tag::cabling_query, [&] { out(query.third); });
+}
+
+void write(ByteWriter& out, const CablingAnswer& answer) {
+  write_ours(out, Tag::cabling_answer, [&] { cabling_fields(out, answer); });
 }
 
 void write(ByteWriter& out, const PathTrace& path) {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "timing/announce_data.hpp"
+#include "timing/cabling_query.hpp"
 #include "timing/course.hpp"
 #include "timing/electorate.hpp"
 #include "timing/link.hpp"
@@ -47,6 +48,7 @@ struct BallotView {
   bool released = false;
   bool hears_rival = false;
   bool has_listened = false;
+  bool doubts_voters = false;
   std::uint16_t first = 0;
   Bytes bits;
 };
@@ -75,6 +77,9 @@ struct Extensions {
   std::optional<DeclarationView> declaration;
   std::optional<SeatTable> seats;
   std::optional<StockVote> vote;
+  std::optional<CablingQuery> cabling_query;
+  std::optional<CablingAnswer> cabling_answer;
+  bool has_lengthened_link = false;  ///< an earlier build says so of its path, and its bound does not cover that delay
   Bytes path_trace;
 
   /// In a Signaling that a master port sends in place of an Announce, which has these in its own fields.
@@ -97,6 +102,8 @@ void write(ByteWriter& out, const Ballot& ballot, Layout layout = Layout::presen
 void write(ByteWriter& out, const Declaration& declaration, LocalTime now);
 void write(ByteWriter& out, const SeatTable& table);
 void write(ByteWriter& out, const StockVote& vote);
+void write(ByteWriter& out, const CablingQuery& query);
+void write(ByteWriter& out, const CablingAnswer& answer);
 void write(ByteWriter& out, const PathTrace& path);
 void write(ByteWriter& out, const wire::ptp::TimeProperties& serving);
 

@@ -12,6 +12,9 @@ constexpr double kAgreeingNs = 200;
 
 constexpr double kWildRatePpb = 1e7;
 
+/// Long enough for an election, and for the link to the new master to settle.
+constexpr Duration kRecent = 10s;
+
 /// Where most exchanges are late, only one that is this late says that something is wrong with the link.
 constexpr double kAlarmingNs = 5'000;
 
@@ -74,10 +77,19 @@ void Link::take_cabling(const PortSettings& port, ClockIdentity neighbour) {
   const auto cabling = std::ranges::find_if(port.cabling, [&](const Cabling& each) {
     return port.switches_between == 0 || each.to == neighbour || each.to == 0;
   });
-  const bool is_listed = cabling != port.cabling.end();
+  is_listed_ = cabling != port.cabling.end();
   // No cable accounts for any of the way to a clock that the show does not place there, such as one of another version.
-  facts_.cabled = port.cabling.empty() ? std::nullopt : std::optional(is_listed ? *cabling : Cabling{});
-  const double calibration = nanoseconds(port.calibration + (is_listed ? cabling->further_calibration : 0ns));
+  facts_.cabled = port.cabling.empty() ? std::nullopt : std::optional(is_listed_ ? *cabling : Cabling{});
+  set_calibration(nanoseconds(port.calibration + (is_listed_ ? cabling->further_calibration : 0ns)));
+}
+
+void Link::take_far_ends_cabling(const CablingAnswer& answer) {
+  if (is_listed_) return;
+  facts_.cabled = Cabling{.round_trip = answer.round_trip};
+  set_calibration(nanoseconds(answer.calibration));
+}
+
+void Link::set_calibration(double calibration) {
   if (calibration == calibration_) return;
   // Every offset moves by half the change. Moving the origin instead leaves the model as good as it was.
   origin_ += std::llround((calibration - calibration_) / 2);
@@ -132,6 +144,33 @@ void Link::recall(RoundTrip remembered) {
     classifier_.delay().recall(remembered.shortest_ns);
     if (hidden > 0) estimator_.add_doubt(std::max(hidden - budget().hidden_in_shortest(), 0.0));
   }
+}
+
+/// Each end counts a round trip by the other end's oscillator. At 40 ppm, one of 4 ms differs by more than the noise.
+void Link::recall_from_far_end(RoundTrip remembered) {
+  const double faster =
+      estimator_.has_started() ? (fit().rate + 4 * std::sqrt(fit().rate_variance)) / 1e9 : kWidestRate;
+  const double longer = std::trunc(remembered.shortest_ns * std::clamp(faster, 0.0, kWidestRate));
+  remembered.shortest_ns =
+      static_cast<std::int32_t>(std::min<double>(remembered.shortest_ns + std::max(longer, 0.0), RoundTrip::kUnknown));
+  recall(remembered);
+}
+
+std::optional<Surplus> Link::surplus(LocalTime now) const {
+  if (!estimator_.has_started() || now - estimator_.last().at > kRecent || !facts_.cabled || is_blind())
+    return std::nullopt;
+  const DelayFilter& delay = classifier_.delay();
+  if (!delay.settled()) return std::nullopt;
+  return Surplus{from_nanoseconds(delay.lately()) - facts_.cabled->round_trip,
+                 facts_.acceptances > 0 && delay.excess(delay.lately()) <= delay.tolerance()};
+}
+
+void Link::accept_if_explained(Duration accepted, LocalTime now) {
+  const std::optional<Surplus> own = surplus(now);
+  if (!own || conviction_ != ProvenPathError{} || untrusted_growth() == 0ns) return;
+  // Lengths that were rounded up make a surplus too small. One that is much too small may be another delay.
+  const double beyond = nanoseconds(own->round_trip - accepted);
+  if (beyond > -kLockedNs && beyond < std::min(classifier_.delay().tolerance(), kLockedNs / 2)) accept(now);
 }
 
 bool Link::is_at_shortest(LocalTime now) const {

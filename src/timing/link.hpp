@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "timing/agreeing_exchanges.hpp"
+#include "timing/cabling_query.hpp"
 #include "timing/link_error_budget.hpp"
 #include "timing/reputation.hpp"
 
@@ -51,9 +52,22 @@ class Link {
   /// What the hardware at the two ends does to the stamps.
   void set_stamps(const StampQuality& ours, const StampQuality& theirs);
 
-  /// What to remember of the link, and what the far end or the disk remembers.
+  /// What to remember of the link, and what the disk or the far end remembers.
   RoundTrip round_trip() const;
   void recall(RoundTrip remembered);
+  void recall_from_far_end(RoundTrip remembered);
+
+  /// False if this clock's show does not place the neighbour behind the port.
+  bool is_listed() const { return is_listed_; }
+
+  /// What the neighbour's show says of the cables. It counts only while this clock's own says nothing.
+  void take_far_ends_cabling(const CablingAnswer& answer);
+
+  /// Empty unless the link has been measured in the last few seconds.
+  std::optional<Surplus> surplus(LocalTime now) const;
+
+  /// Accepts the round trip if its whole surplus is `accepted`, which the crew has accepted on another path.
+  void accept_if_explained(Duration accepted, LocalTime now);
 
   /// What the far end remembers, while it names another venue. That may be this one, so a longer round trip is doubted.
   void set_other_venues_memory(RoundTrip remembered) { facts_.shortest_elsewhere = remembered.shortest_ns; }
@@ -117,6 +131,7 @@ class Link {
  private:
   LinkErrorBudget budget() const { return {facts_, classifier_, estimator_}; }
   void take_cabling(const PortSettings& port, ClockIdentity neighbour);
+  void set_calibration(double calibration);
   void choose_filter();
   void declare_noise();
   void forget_delay(std::uint16_t acceptances);
@@ -125,6 +140,7 @@ class Link {
   LocalTime to_local(PeerTime theirs, const Fit& fit) const;
 
   LinkFacts facts_;
+  bool is_listed_ = true;
   Duration show_noise_;
   FilterKind show_filter_;  ///< the filter that the show asks for
   double drift_ppb_;

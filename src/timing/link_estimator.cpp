@@ -7,6 +7,7 @@ namespace corvane::timing {
 namespace {
 
 constexpr double kMostRateDoubtPpb = 1000;
+constexpr double kKnownRatePpb = 50;
 constexpr Duration kYouth = 2s;
 constexpr int kDetourProof = 3;
 constexpr int kJumpProof = 3;
@@ -219,13 +220,16 @@ void LinkEstimator::measure(const LinkSample& sample, double skew, double varian
 void LinkEstimator::update(const Measurement& measurement) {
   // Heat at the declared rate comes on gradually, so the model was already lagging. And it scatters no round trips.
   const double heat = classifier_.scatter() < 2 * classifier_.variance() ? lag_ : 0;
-  if (beyond_noise(fit(), measurement) > heat && error_at(measurement.at) < kAdoptedNs) {
+  const bool after_gap = measurement.at - fit().at > kLinkTimeout;
+  const double moved = std::abs(measurement.offset - fit().offset_at(measurement.at)) - 2 * classifier_.stamp_error();
+  // Stamps may have gone bad during a gap. One exchange cannot tell that from heat.
+  const bool had_a_rate = fit().rate_variance < square(kKnownRatePpb);
+  const bool moved_unseen = after_gap && had_a_rate && moved > 0 && moved < 2 * kHoldoverNs;
+  if (moved_unseen || (beyond_noise(fit(), measurement) > heat && error_at(measurement.at) < kAdoptedNs)) {
     jump_ = Jump{jump_ ? jump_->from : fit()};
   } else if (jump_ && ++jump_->confirmations == kJumpProof) {
     jump_.reset();
   }
-  const bool after_gap = measurement.at - fit().at > kLinkTimeout;
-  const double moved = std::abs(measurement.offset - fit().offset_at(measurement.at)) - 2 * classifier_.stamp_error();
   kalman_.add(measurement);
   // One measurement after a long gap gives the offset. Heat that has moved the offset has changed the rate too.
   if (after_gap && moved > 0) kalman_.doubt_rate(std::min(std::sqrt(2 * drift_ppb_ * moved) / 4, kMostRateDoubtPpb));

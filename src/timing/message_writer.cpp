@@ -59,19 +59,22 @@ void MessageWriter::follow_up(PortId port, std::uint16_t sequence, LocalTime dep
 }
 
 void MessageWriter::delay_req(PortId port, std::uint16_t sequence, LocalTime now, const std::optional<Echo>& echo,
-                              RoundTrip round_trip, wire::Ipv4 to) {
+                              RoundTrip round_trip, wire::Ipv4 to, const std::optional<CablingQuery>& query) {
+  constexpr std::size_t kQuerySize = 18;
   ptp::Message request = message(ptp::Type::delay_req, port, sequence);
   if (to != ptp::kGroup) request.flags |= ptp::kUnicast;
   ByteWriter out = begin(request);
   write_stance(out, port, now, round_trip);
   write_ballot(out, layout(port, now));
   if (echo) write(out, *echo);
+  if (query && out.written().size() + kQuerySize + kLongestSignature <= buffer_.size()) write(out, *query);
   write_seats(out, false, now);
   send(out, request, to);
 }
 
 void MessageWriter::delay_resp(PortId port, const ptp::Message& request, wire::Ipv4 to, LocalTime arrived,
-                               RoundTrip round_trip, const std::optional<Reading>& asked) {
+                               RoundTrip round_trip, const std::optional<Reading>& asked,
+                               const std::optional<CablingAnswer>& cabling) {
   ptp::Message response = message(ptp::Type::delay_resp, port, request.sequence);
   response.flags = request.flags & ptp::kUnicast;
   response.correction = request.correction;
@@ -81,6 +84,7 @@ void MessageWriter::delay_resp(PortId port, const ptp::Message& request, wire::I
   const std::uint16_t venue = asked && asked->knows_only_first_layout ? 0 : short_venue(settings_.profile);
   write(out, Reading{life(port), {arrived.ns}, round_trip, venue});
   if (asked) write(out, Answer{asked->life, {asked->oscillator.ns}});
+  if (cabling) write(out, *cabling);
   send(out, response, response.flags != 0 ? to : ptp::kGroup);
 }
 

@@ -75,9 +75,11 @@ class MessageWriter {
   void sync(PortId port, std::uint16_t sequence, LocalTime now);
   void follow_up(PortId port, std::uint16_t sequence, LocalTime departed);
   void delay_req(PortId port, std::uint16_t sequence, LocalTime now, const std::optional<Echo>& echo,
-                 RoundTrip round_trip, wire::Ipv4 to = wire::ptp::kGroup);
+                 RoundTrip round_trip, wire::Ipv4 to = wire::ptp::kGroup,
+                 const std::optional<CablingQuery>& query = {});
   void delay_resp(PortId port, const wire::ptp::Message& request, wire::Ipv4 to, LocalTime arrived,
-                  RoundTrip round_trip, const std::optional<Reading>& asked);
+                  RoundTrip round_trip, const std::optional<Reading>& asked,
+                  const std::optional<CablingAnswer>& cabling);
 
   /// A follower's claim and ballot, when they cannot wait for its next Delay_Req.
   void signal(PortId port, std::uint16_t sequence, LocalTime now);

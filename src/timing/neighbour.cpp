@@ -102,6 +102,12 @@ void Neighbour::hear(const wire::ptp::Message& message, const Extensions& said) 
   claim_ = *said.claim;
   claim_.time = time;
   claim_.reign.pulsed_at = claim_.estimate.timeline.show_time(claim_.estimate.heard_at);
+  // That delay may all pass to one direction. A switch that only passes the news on leaves it out now and then.
+  if (said.has_lengthened_link) lengthened_at_ = seen_at_;
+  if (lengthened_at_ && seen_at_ - *lengthened_at_ < kLongestWithoutClaim) {
+    Uncertainty& error = claim_.estimate.uncertainty;
+    error.doubt = std::max<double>(error.doubt, error.reach);
+  }
   take_path(said.path_trace);
   // A follower that relays also announces, and an Announce has no ballot. That of its last Delay_Req stands.
   if ((announce || said.serving) && looped_ && ballot_.reign == claim_.reign.id) return;
@@ -113,6 +119,7 @@ void Neighbour::hear(const wire::ptp::Message& message, const Extensions& said) 
   ballot_.released = said.ballot->released;
   ballot_.hears_rival = said.ballot->hears_rival;
   ballot_.has_listened = said.ballot->has_listened;
+  ballot_.doubts_voters = said.ballot->doubts_voters;
   ballot_.voters.merge(said.ballot->first, said.ballot->bits);
 }
 

@@ -126,6 +126,7 @@ class Neighbour {
   std::int64_t poor_exchanges_ = 0;
   LocalTime poor_at_;  ///< when the link was last poor
   bool stock_ = false;
+  std::optional<LocalTime> lengthened_at_;  ///< when it last said Extensions::has_lengthened_link
   std::optional<LocalTime> stepped_at_;
   Duration patience_{};  ///< for a stock clock with a slower profile
   Duration sync_interval_ = kInterval;

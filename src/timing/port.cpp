@@ -54,11 +54,20 @@ Exchange mirrored(const Exchange& ours) {
   return {{ours.we_sent.ns}, {ours.they_received.ns}, {ours.they_sent.ns}, {ours.we_received.ns}};
 }
 
+bool leads_with_quorum(const Neighbour& neighbour) {
+  const AnnounceData& claim = neighbour.claim();
+  return claim.steps_removed == 0 && claim.reign.office == LeaderKind::grandmaster && claim.reign.backed;
+}
+
+bool is_same_venue(const Extensions& said, const Profile& profile) {
+  return said.reading && said.reading->venue == short_venue(profile);
+}
+
 /// Venues have no order, so an end that names another may as well have an old file as a new one.
 void recall_from(Neighbour& neighbour, const Extensions& said, const Profile& profile) {
   if (!said.reading) return;
-  const bool same_venue = said.reading->venue == short_venue(profile);
-  if (same_venue) neighbour.link().recall(said.reading->round_trip);
+  const bool same_venue = is_same_venue(said, profile);
+  if (same_venue) neighbour.link().recall_from_far_end(said.reading->round_trip);
   neighbour.link().set_other_venues_memory(same_venue ? RoundTrip{} : said.reading->round_trip);
 }
 
@@ -203,7 +212,38 @@ void Port::answer(Neighbour* from, bool believed, const ptp::Message& request, c
     if (!writer_.claim().reign.has_time()) return;  // for the reason given at may_sync()
     if (announced_leader_) stock_request_at_ = arrived;
   }
-  writer_.delay_resp(id_, request, address, arrived, round_trip_to(from), said.reading);
+  writer_.delay_resp(
+      id_, request, address, arrived, round_trip_to(from), said.reading,
+      said.cabling_query ? cabling_answer(request.source.clock, *said.cabling_query, arrived) : std::nullopt);
+}
+
+std::optional<CablingQuery> Port::cabling_query(const Neighbour& master) const {
+  if (settings_.ports[id_].switches_between == 0 || master.is_stock() || master.link().is_blind()) return std::nullopt;
+  const bool may_be_accepted = former_grandmaster_ != 0 && master.link().untrusted_growth() > 0ns;
+  return may_be_accepted || !master.link().is_listed() ? std::optional(CablingQuery{former_grandmaster_})
+                                                       : std::nullopt;
+}
+
+std::optional<CablingAnswer> Port::cabling_answer(ClockIdentity follower, const CablingQuery& query,
+                                                  LocalTime now) const {
+  const PortSettings& port = settings_.ports[id_];
+  const auto cabling = std::ranges::find(port.cabling, follower, &Cabling::to);
+  if (cabling == port.cabling.end()) return std::nullopt;
+  const std::optional<Surplus> surplus = surplus_to(query.third, now);
+  return CablingAnswer{cabling->round_trip, -port.calibration - cabling->further_calibration, surplus ? query.third : 0,
+                       surplus.value_or(Surplus{})};
+}
+
+void Port::take_cabling_answer(Link& link, const CablingAnswer& answer, LocalTime now) const {
+  link.take_far_ends_cabling(answer);
+  const std::optional<Surplus> own = surplus_to(answer.third, now);
+  if (const auto accepted = own ? accepted_between(*own, answer.to_third) : std::nullopt)
+    link.accept_if_explained(*accepted, now);
+}
+
+std::optional<Surplus> Port::surplus_to(ClockIdentity clock, LocalTime now) const {
+  const auto heard = std::ranges::find(neighbours_, clock, [](const auto& each) { return each->identity().clock; });
+  return heard != neighbours_.end() && (*heard)->link().is_listed() ? (*heard)->link().surplus(now) : std::nullopt;
 }
 
 News Port::measure(Upstream& upstream, const ptp::Message& message, const Extensions& said, LocalTime arrived) {
@@ -225,6 +265,10 @@ News Port::measure(Upstream& upstream, const ptp::Message& message, const Extens
     case ptp::Type::delay_resp:
       if (message.target != own_identity() || (!from.is_stock() && !answers_ours(said, arrived))) break;
       recall_from(from, said, settings_.profile);
+      if (leads_with_quorum(from) && from.identity().clock != grandmaster_)
+        former_grandmaster_ = std::exchange(grandmaster_, from.identity().clock);
+      if (said.cabling_answer && is_same_venue(said, settings_.profile))
+        take_cabling_answer(from.link(), *said.cabling_answer, arrived);
       return upstream.finish(requester.request_arrived(message.sequence, stamp - message.corrected_by()));
     default:
       break;
@@ -421,7 +465,7 @@ void Port::request_delay(LocalTime now) {
     spoke_at_ = requested_at_ = now;
     upstream->neighbour->note_request();
     writer_.delay_req(id_, requests_++, now, upstream->echo, round_trip_to(upstream->neighbour),
-                      request_address(*upstream, now));
+                      request_address(*upstream, now), cabling_query(*upstream->neighbour));
   }
 }
 

@@ -111,6 +111,10 @@ class Port {
   void answer(Neighbour* from, bool believed, const wire::ptp::Message& request, const Extensions& said,
               wire::Ipv4 address, LocalTime arrived);
   News measure(Upstream& upstream, const wire::ptp::Message& message, const Extensions& said, LocalTime arrived);
+  std::optional<CablingQuery> cabling_query(const Neighbour& master) const;
+  std::optional<CablingAnswer> cabling_answer(ClockIdentity follower, const CablingQuery& query, LocalTime now) const;
+  void take_cabling_answer(Link& link, const CablingAnswer& answer, LocalTime now) const;
+  std::optional<Surplus> surplus_to(ClockIdentity clock, LocalTime now) const;
   bool master_fails(LocalTime now) const;
   bool is_better_relay(const Neighbour& one, const Neighbour& other, LocalTime now) const;
   bool decide_relay(LocalTime now);
@@ -133,8 +137,10 @@ class Port {
   std::vector<std::unique_ptr<Neighbour>> neighbours_;  ///< one, unless the port leads to a switch that forwards PTP
   std::map<ClockIdentity, RememberedLink> unheard_;  ///< from the disk, of clocks that have not spoken since power-up
 
-  Upstream master_;  ///< the best clock, in SLAVE and RELAYING and only then
-  Upstream relay_;   ///< another that serves, while the master fails
+  Upstream master_;                       ///< the best clock, in SLAVE and RELAYING and only then
+  Upstream relay_;                        ///< another that serves, while the master fails
+  ClockIdentity grandmaster_ = 0;         ///< the last leader with a quorum that this port measured
+  ClockIdentity former_grandmaster_ = 0;  ///< the one before that
   bool has_good_time_ = false;
   std::optional<LocalTime> spoke_at_;
   std::optional<LocalTime> announced_at_;

@@ -481,7 +481,8 @@ Duration PtpClock::time_waited(LocalTime now) const {
 bool PtpClock::lacks_quorum() const {
   if (settings_.role == ClockRole::boundary && election_.led_by_stock_clock()) return false;
   // A leader has no outputs, and is in step with its own time whoever else may vote.
-  return lacks_stock_quorum_ || (electorate_.seats().has_only_a_file() && !election_.leading());
+  const bool may_have_other_voters = electorate_.seats().has_only_a_file() || election_.had_doubted_voters();
+  return lacks_stock_quorum_ || (may_have_other_voters && !election_.leading());
 }
 
 /// News of a rival ends when the leader is given the rival's voters. The quorum that it had until then warrants

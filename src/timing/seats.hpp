@@ -42,10 +42,13 @@ class Seats {
   /// The box that this one replaced has stopped, or this one was running as the node when that was renamed.
   void complete_replacement() { completed_replacement_ = settings_.replacement; }
 
+  /// True if this box's disk shows that its file is behind.
+  bool knows_of_other_voters() const { return settings_.is_from_file && settings_.is_catching_up; }
+
   /// True while the show may have other voters than this clock's file says, which could be locked beyond a cut.
   bool has_only_a_file() const {
-    // This box knows that its file is behind. A neighbour that confirms the list may only have lost its disk.
-    if (settings_.is_from_file && settings_.is_catching_up) return true;
+    // A neighbour that confirms the list may only have lost its disk.
+    if (knows_of_other_voters()) return true;
     return !table_.confirmed && (settings_.is_from_file || settings_.role == ClockRole::boundary);
   }
   void confirm_list() { table_.confirmed = true; }

@@ -84,6 +84,7 @@ void VoteCollector::collect(const AnnounceData& claim, std::span<const Port> por
   const auto hears_rival = [&](const Port& port) { return port.hears_rival_of(claim.reign, now); };
   ballot_.hears_rival = has_only_a_file_ && claim.reign.has_time() && std::ranges::any_of(ports, hears_rival);
   ballot_.has_listened = has_listened_ && !claim.reign.has_time();
+  ballot_.doubts_voters = doubts_voters_ && claim.reign.voter_list == settings_.voter_list;
   if (!abstaining_) vote(claim, now);
   for (const Port& port : ports) {
     if (!port.serving()) continue;
@@ -127,6 +128,7 @@ VoteCollector::Result VoteCollector::count(const AnnounceData& claim, const Elec
     result.released |= ballot_.released;
     result.has_rival |= ballot_.hears_rival && has_only_a_file_;
     result.has_listened |= ballot_.has_listened;
+    result.doubts_voters |= ballot_.doubts_voters;
     if (!electorate.is_quorum(ballot_.voters) || ballot_.pulse > claim.pulse) break;
     result.confirmed = LocalTime{ballot_.pulse.ns};
     if (voters >= electorate.seats().count()) result.unanimous = result.confirmed;

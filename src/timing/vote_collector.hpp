@@ -31,6 +31,7 @@ class VoteCollector {
     may_vote_ = electorate.seats().may_vote();
     declaration_ = electorate.declaration().serial;
     has_only_a_file_ = electorate.seats().has_only_a_file();
+    doubts_voters_ = electorate.seats().knows_of_other_voters();
   }
 
   void set_listened(bool has_listened) { has_listened_ = has_listened; }
@@ -53,6 +54,7 @@ class VoteCollector {
     bool released = false;
     bool has_rival = false;
     bool has_listened = false;
+    bool doubts_voters = false;
   };
 
   /// A leader's count.
@@ -78,6 +80,7 @@ class VoteCollector {
   std::uint32_t declaration_ = 0;
   LocalTime led_since_;
   bool has_only_a_file_ = false;
+  bool doubts_voters_ = false;
   bool has_listened_ = false;
   bool abstaining_ = false;
   bool waiting_ = false;

@@ -33,7 +33,7 @@ void Ballot::open(TermId id) {
   reign = id;
   pulse = Pulse::never();
   voters.clear();
-  has_device = released = hears_rival = has_listened = false;
+  has_device = released = hears_rival = has_listened = doubts_voters = false;
 }
 
 void Ballot::count(const Ballot& other, Pulse since) {
@@ -42,6 +42,7 @@ void Ballot::count(const Ballot& other, Pulse since) {
   released |= other.released;
   hears_rival |= other.hears_rival;
   has_listened |= other.has_listened;
+  doubts_voters |= other.doubts_voters;
   if (other.pulse < since || other.voters.size() == 0) return;
   voters.merge(other.voters);
   pulse = std::min(pulse, other.pulse);

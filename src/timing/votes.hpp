@@ -52,10 +52,11 @@ struct Ballot {
   TermId reign = 0;
   Pulse pulse;
   VoterSet voters;
-  bool has_device = false;    ///< a device follows the reign, voter or not. Told only to a reign that has no time yet
-  bool released = false;      ///< the leader of the reign's predecessor has stood down
-  bool hears_rival = false;   ///< a clock hears of a leader whose quorum is of other voters
-  bool has_listened = false;  ///< a clock that follows this proposal has listened for a time, for long enough
+  bool has_device = false;     ///< a device follows the reign, voter or not. Told only to a reign that has no time yet
+  bool released = false;       ///< the leader of the reign's predecessor has stood down
+  bool hears_rival = false;    ///< a clock hears of a leader whose quorum is of other voters
+  bool has_listened = false;   ///< a clock that follows this proposal has listened for a time, for long enough
+  bool doubts_voters = false;  ///< a clock's disk shows that the show has had other voters than the leader's
 
   void open(TermId id);
 

@@ -185,10 +185,7 @@ def test_that_plant_plays_through_the_delay_and_locks_under_it_once_it_is_accept
     assert next(int(row[0]) for row in records(run, "amp-10-01", "status", 20) if row[2] == "locked") < 28e9
 
 
-@pytest.mark.xfail(reason="an open bug: the far clocks' bounds hover at the limit", strict=True, raises=pytest.fail.Exception)
 def test_and_keeps_that_lock(tmp_path):
     run = night(tmp_path, silent_towers(), 60, '{ at = "8s", do = "delay", link = "*", traffic = "timing", by = "2ms" }',
                 '{ at = "20s", do = "accept-cable", node = "*" }')
-    assert broken(run) <= {"status"}
-    if broken(run) or not run.report["all_locked_at_end"]:
-        pytest.fail("they fall into holdover now and then")
+    assert not broken(run) and run.report["all_locked_at_end"]

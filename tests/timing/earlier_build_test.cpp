@@ -121,6 +121,10 @@ class MixedPair {
 
   std::size_t last_claim_size = 0;
 
+  /// If set, the grandmaster speaks as a switch of build f7a7247f does, 3 µs from its leader.
+  enum class Upstream { sound, lengthened };
+  std::optional<Upstream> upstream;
+
  private:
   struct End final : Transmitter {
     void transmit(PortId, const wire::Datagram& datagram, Ticket ticket) override {
@@ -135,11 +139,29 @@ class MixedPair {
     ends_[from].sent.pop_front();
     if (ticket != 0) ends_[from].clock->on_departure(0, ticket, now_);
     if (from == earlier_) payload = as_the_earlier_build_says(payload);
+    if (from == 0 && upstream) payload = as_a_switch_says(payload);
     const std::size_t size = value_of(ptp::parse(payload).value().tlvs, kClaim).size();
     if (size > 0) last_claim_size = size;
     const bool is_unreadable = size == kClaimSize + 2;
     if (1 - from == earlier_ && is_unreadable) return;
     EXPECT_TRUE(ends_[1 - from].clock->on_message(0, {.payload = payload}, now_));
+  }
+
+  Payload as_a_switch_says(const Payload& payload) const {
+    const ptp::Message message = ptp::parse(payload).value();
+    Extensions said;
+    EXPECT_TRUE(parse_extensions(message.tlvs, said));
+    if (!said.claim) return payload;
+    said.claim->estimate.uncertainty.reach = 3000;
+    std::array<std::uint8_t, 900> room{};
+    ByteWriter out(room);
+    ptp::begin(out, message);
+    out.append(message.tlvs);
+    write(out, *said.claim);  // the later one counts
+    const std::array<std::uint8_t, 28> lengthened_link{0, 3, 0, 24, 2, 0x43, 0x56, 0, 0, 12};
+    if (upstream == Upstream::lengthened) out.append(lengthened_link);
+    const Bytes whole = ptp::finish(out);
+    return {whole.begin(), whole.end()};
   }
 
   Payload as_the_earlier_build_says(const Payload& payload) const {
@@ -186,6 +208,20 @@ TEST(AnEarlierBuild, GetsAndGivesTimeAndVotesAtEitherEndOfACable) {
     }
     EXPECT_EQ(pair.last_claim_size, kClaimSize + 2);
   }
+}
+
+// Build f7a7247f keeps a narrow bound under a delay both ways, and tells of the delay only in a TLV of its own.
+TEST(AnEarlierBuild, GivesNoLockThroughALinkThatItSaysIsLengthened) {
+  MixedPair pair(std::nullopt);
+  pair.upstream = MixedPair::Upstream::sound;
+  pair.run_for(8s);
+  ASSERT_EQ(pair.clock(1).status().state, LockState::locked);
+  pair.upstream = MixedPair::Upstream::lengthened;
+  pair.run_for(1s);
+  EXPECT_EQ(pair.clock(1).status().state, LockState::holdover);
+  pair.upstream = MixedPair::Upstream::sound;
+  pair.run_for(5s);
+  EXPECT_EQ(pair.clock(1).status().state, LockState::locked);
 }
 
 TEST(AnEarlierBuild, BeginsNoDeclarationAsItsOwnNeverLapse) {

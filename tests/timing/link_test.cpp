@@ -67,6 +67,29 @@ TEST(Link, IsGoodEnoughToLockByAfterFiveExchanges) {
   EXPECT_LT(cable.bound(), 150);
 }
 
+TEST(Link, DoubtsTheFirstExchangeAfterAGapWhoseBadStampsCancelInTheRoundTrip) {
+  for (const Duration gap : {5s, 60s}) {
+    Cable cable;
+    cable.exchange(40);
+    cable.now += gap;
+    cable.inward += 1500ns;
+    cable.outward -= 1500ns;
+    cable.exchange(1);
+    EXPECT_GT(cable.error(), 1000);
+    EXPECT_GT(1.25 * cable.whole_bound(), cable.error());
+  }
+}
+
+TEST(Link, CountsTheFarEndsRoundTripByItsOwnMeasure) {
+  Cable cable;
+  cable.inward = cable.outward = 2ms;
+  cable.exchange(100);
+  const double before = cable.bound();
+  cable.link.recall_from_far_end({.shortest_ns = 4'000'010});  // 160 ns less than the faster oscillator counts
+  cable.exchange(100);
+  EXPECT_LT(cable.bound(), before + 15);
+}
+
 // Software stamps agree only to tens of microseconds, so a line through three of them is no better than that.
 TEST(Link, DoesNotTakeSoftwareStampsThatAgreeForAccurate) {
   Cable cable;

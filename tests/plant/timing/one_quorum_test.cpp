@@ -300,8 +300,10 @@ TEST(AnIsland, WithOneEmptyDiskGivesNoLockToABoxWhoseDiskKnowsOfOtherVoters) {
   EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 8s, 15s));
 }
 
-TEST(AnIsland, DISABLED_GivesNoLockToItsOneBoxWithAnEmptyDisk) {
-  EXPECT_TRUE(never_locked(east_alone("", "kept", true), "east-2", 5s, 15s));
+TEST(AnIsland, GivesNoLockToItsOneBoxWithAnEmptyDisk) {
+  const Rehearsal run = east_alone("", "kept", true);
+  EXPECT_TRUE(never_locked(run, "east-2", 5s, 15s));
+  EXPECT_TRUE(stayed(run, "east-2", LockState::holdover, 10s, 15s));
 }
 
 TEST(AnIsland, ThatLedOnAFileWithOtherVotersHasNoLockWhenTheRestComeBackBeyondACut) {

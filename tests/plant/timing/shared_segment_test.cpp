@@ -46,23 +46,59 @@ TEST(AWitness, ThatRelaysBeyondALongerTrunkStillGivesTheBackupItsQuorum) {
   EXPECT_TRUE(run.holds({checker::Promise::time}));
 }
 
-TEST(AnAcceptedTrunk, DISABLED_IsAcceptedOnTheWayToTheBackupToo) {
+TEST(AnAcceptedTrunk, IsAcceptedOnTheWayToTheBackupToo) {
   EXPECT_TRUE(stayed(failover_after_a_longer_trunk(), "amp-4", LockState::locked, 20s, 24s));
 }
 
-TEST(ARack, DISABLED_LocksToAGrandmasterThatWasAddedWhileItWasOff) {
+TEST(AnAcceptedTrunk, OfTheBackupIsAcceptedByTheRacksThatHadNeverUsedIt) {
+  const Rehearsal run(plant(), R"(
+    duration = "24s"
+    event = [{ at = "4s", do = "delay", link = "a-*.up", by = "15us" },
+             { at = "7s", do = "accept-cable", node = ["amp-*", "gm*", "desk"] },
+             { at = "10s", do = "power-off", node = "gm1" }])");
+  EXPECT_TRUE(stayed(run, "amp-4", LockState::locked, 20s, 24s));
+  EXPECT_TRUE(run.holds({checker::Promise::time}));
+}
+
+TEST(AnAcceptedTrunk, ExcusesNoOtherDelayOnTheWayToTheBackup) {
+  for (const auto& [accepted, one_way] : {std::pair("gm1.*", "30us"), {"b-*.up", "2us"}}) {
+    const Rehearsal run(plant(), fmt::format(R"(
+      duration = "24s"
+      event = [{{ at = "4s", do = "delay", link = "{}", by = "15us" }},
+               {{ at = "7s", do = "accept-cable", node = ["amp-*", "gm*", "desk"] }},
+               {{ at = "10s", do = "power-off", node = "gm1" }},
+               {{ at = "10s", do = "delay", link = "amp-4.*", direction = "up", by = "{}" }}])",
+                                             accepted, one_way));
+    EXPECT_TRUE(stayed(run, "amp-3", LockState::locked, 20s, 24s)) << accepted;
+    EXPECT_TRUE(never_locked(run, "amp-4", 12s, 24s)) << accepted;
+  }
+}
+
+/// The added grandmaster's cables are calibrated, and amp-4's are `one_way` too long.
+Rehearsal grandmaster_added_while_a_rack_was_off(std::string_view one_way) {
   const evidence::Scratch folder;
   const std::string added = folder.path() / "added.toml";
   std::ofstream(added) << "latency = '4ms'\n"
-                       << kSegment << "[[grandmaster]]\nname = 'gm3'\nswitch = 'a'\npriority1 = 90";
-  const Rehearsal run(plant(), fmt::format(R"(
+                       << kSegment << "[[grandmaster]]\nname = 'gm3'\nswitch = 'a'\npriority1 = 90\n"
+                       << "link = { length_m = 900, asymmetry = '3us', calibration = '3us' }";
+  return {plant(), fmt::format(R"(
     duration = "26s"
     event = [{{ at = "2s", for = "12s", do = "power-off", node = "amp-4" }},
              {{ at = "3s", do = "apply-show", file = "{}", switched_off = true }},
+             {{ at = "4s", do = "delay", link = "amp-4.*", direction = "up", by = "{}" }},
              {{ at = "10s", do = "take-over", node = "gm3" }}, {{ at = "12s", do = "power-off", node = "controller" }}])",
-                                           added));
+                               added, one_way)};
+}
+
+TEST(ARack, LocksToAGrandmasterThatWasAddedWhileItWasOff) {
+  const Rehearsal run = grandmaster_added_while_a_rack_was_off("1ns");
   ASSERT_TRUE(stayed(run, "amp-3", LockState::locked, 21s, 26s));
   EXPECT_TRUE(stayed(run, "amp-4", LockState::locked, 21s, 26s));
+  EXPECT_LT(spread(run, {"amp-4", "gm3"}, 25s), 200ns);
+}
+
+TEST(ARack, HoldsTheWayToThatGrandmasterToItsDeclaredLength) {
+  EXPECT_TRUE(never_locked(grandmaster_added_while_a_rack_was_off("2us"), "amp-4", 15s, 26s));
 }
 
 }  // namespace
