@@ -23,6 +23,16 @@ Spans times_untold(const CheckContext& context, NodeId node) {
   return untold;
 }
 
+/// A box that is given another uid starts again as that node, with no time.
+bool starts_as_another_node(const CheckContext& context, const Moment& moment, NodeId node) {
+  if (moment.claims[node].has_time || !context.said_runs.contains(node)) return false;
+  Uid uid = 0;
+  return std::ranges::any_of(context.said_runs.at(node), [&](const auto& each) {
+    const auto& [at, said] = each;
+    return std::exchange(uid, said.node) != said.node && moment.from <= at && at < moment.until;
+  });
+}
+
 }  // namespace
 
 void StatusJudge::judge(const Moment& moment) {
@@ -52,6 +62,8 @@ void StatusJudge::judge(const Moment& moment) {
     Device& device = devices_[node];
     const Claim& claim = moment.claims[node];
     device.could_lock = sound[moment.reach.sound()[node]] && has_sound_source[node];
+    if (starts_as_another_node(context_, moment, node))
+      device.unserved = device.unsound = device.locked_or_unable = moment.from;
     if (claim.locked() || !usable[moment.reach.usable()[node]] || !has_usable_source[node])
       device.locked_or_unable = moment.until;
 
@@ -193,14 +205,7 @@ void StatusJudge::excuse_start(const Moment& moment, NodeId node, TrueTime due) 
   const std::optional<std::size_t> life = history.life_at(moment.from);
   if (moment.claims[node].speaks && moment.claims[node].has_time) device.life_with_time = life;
   if (contains(history.not_in_show, moment.from.ns)) device.life_with_time.reset();
-  // A box that is given another uid starts again as that node, with no time.
-  if (!moment.claims[node].has_time && context_.said_runs.contains(node)) {
-    Uid uid = 0;
-    for (const auto& [at, said] : context_.said_runs.at(node)) {
-      if (std::exchange(uid, said.node) != said.node && moment.from <= at && at < moment.until)
-        device.life_with_time.reset();
-    }
-  }
+  if (starts_as_another_node(context_, moment, node)) device.life_with_time.reset();
   const bool had_time = life && device.life_with_time == life;
   const bool waiting = (!moment.claims[node].has_time && !had_time) || (starting && !moment.reach.is_awake(node));
   if (waiting && moment.from < due) device.had_no_time = std::min(moment.until, due);
