@@ -44,6 +44,7 @@ struct Arguments {
 };
 
 std::atomic<int> interrupted = 0;  // the signal may come on any thread
+std::atomic<bool> accepts_cables = false;
 
 Result<NodeId> find_node(const show::Show& show, const std::string& name, const Arguments& arguments) {
   const std::optional<NodeId> node = show::find_box(show, name);
@@ -104,9 +105,12 @@ Result<> load_keys(const assembly::Boot& boot, const Arguments& arguments, bool 
   return {};
 }
 
-Result<Exit> run_until_stopped(const assembly::Boot& boot, const native::Options& options, const Arguments& arguments) {
+Result<Exit> run_until_stopped(const assembly::Boot& boot, native::Options options, const Arguments& arguments) {
   if (!arguments.owns_process) return arguments.run(boot, options, {}).map([] { return Exit::ok; });
   for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { interrupted = 1; });
+  // A show with no controller has no other way to be given `accept-cable`.
+  std::signal(SIGUSR1, [](int) { accepts_cables = true; });
+  options.accepts_cables = &accepts_cables;
   ServiceNotifier notifier;
   const auto stop = [&] {
     note_progress();

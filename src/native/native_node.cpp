@@ -293,6 +293,10 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
     clock_.begin_turn();
     if (clock_.now() >= links_due_) check_links();
     if (probe_) probe_->before_turn(panel_);
+    if (options_.accepts_cables && options_.accepts_cables->exchange(false)) {
+      spdlog::info("it accepts its cables as they are now");
+      panel_.press({platform::Button::accept_cable});
+    }
     if (office_) office_->attend(*desk_);
     wake_ = host_->run();
     if (options_.program) options_.program->set_clock_status(status_recorder_.last_status());

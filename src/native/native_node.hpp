@@ -1,6 +1,7 @@
 // The native world: one device, grandmaster or controller on a machine's real red and blue interfaces.
 #pragma once
 
+#include <atomic>
 #include <filesystem>
 #include <functional>
 #include <optional>
@@ -43,6 +44,7 @@ struct Options {
     control::Keyring keys;
   };
   std::optional<Controller> controller;
+  std::atomic<bool>* accepts_cables = nullptr;  ///< set by the crew at the box itself. The node clears it as it obeys
   Probe* probe = nullptr;                       ///< only in a rehearsal
   std::optional<std::filesystem::path> record;  ///< the folder for takes
   ProgramPorts* program = nullptr;              ///< of the program that runs it through libcorvane, or of its recorder

@@ -3,6 +3,7 @@
 import json
 import re
 import shutil
+import signal
 
 import pytest
 from model_card import plug_in
@@ -161,3 +162,16 @@ def test_a_desk_that_is_the_only_box_with_power_plays_its_own_routes(tmp_path):
 def test_a_controller_can_run_only_on_a_device(tmp_path):
     done = corvane("plan", as_file(GIG.read_text().replace('on = "desk"', 'on = "dusk"'), tmp_path / "gig.toml"))
     assert done.returncode == 2 and '"dusk", which is no device' in done.stderr
+
+
+def test_a_box_is_given_accept_cable_by_a_signal_with_no_controller_running(tmp_path, pace, monkeypatch):
+    plug_in(tmp_path, monkeypatch, amp="only playback")
+    with open_hall(tmp_path, pace) as hall:
+        gig = Gig(hall, has_switches=False)
+        for box, line in (*commands_of_step(2), *commands_of_step(3)):
+            gig.type(box, line)
+        amp = gig.start("amp", "--evidence", tmp_path / "evidence")
+        amp.await_line("blue is 10.2.0.2")
+        amp.process.send_signal(signal.SIGUSR1)
+        amp.await_line("it accepts its cables")
+        amp.await_that(lambda: "obeyed accept-cable" in hall.run("zcat", "-f", "/dev/null", *tmp_path.glob("evidence/*.gz")).stdout)
