@@ -1,0 +1,51 @@
+// A show with too many voters to keep their holders, behind transparent switches that hide where each box is.
+#include <fmt/format.h>
+
+#include "plant/timing/witness.hpp"
+
+namespace corvane::test {
+namespace {
+
+/// Nine of the 17 voters are in the west.
+Rehearsal night(std::string_view events) {
+  const std::string plant = R"(
+    defaults.switch.ptp = "transparent"
+    switch = [{ name = "east" }, { name = "west", uplink = "east", link = { length_m = 2000 } }]
+    grandmaster = [{ name = "gm-main", switch = "east", priority1 = 100 }, { name = "gm-backup", switch = "west" }]
+    controller = [{ name = "controller", switch = "east" }]
+    device = [{ name = "spare", kind = "amplifier", switch = "east", voter = false },
+              { name = "near-{1..8}", kind = "amplifier", switch = "east" },
+              { name = "far-{1..9}", kind = "amplifier", switch = "west" }])";
+  return {load_show(plant, 4ms, show::Voters::devices), fmt::format("duration = '18s'\nevent = [{}]", events)};
+}
+
+TEST(OneOfManyVoters, ThatIsCopiedDuringASplitGivesNoSecondVoteEvenAfterARestart) {
+  const Rehearsal run = night(R"({ at = "4s", do = "cut", link = "west-*.up" },
+    { at = "4s", for = "1s", do = "power-off", node = "spare", spare = "far-1" },
+    { at = "9s", for = "1s", do = "power-off", node = "spare", spare = "far-1", disk = "kept" })");
+  for (const Duration at : {8s, 17s}) ASSERT_EQ(status_at(run, "spare", at).grandmaster, identity(run, "gm-main"));
+  EXPECT_TRUE(never_locked(run, "near-1", 5s, 18s));
+  EXPECT_TRUE(stayed(run, "far-2", LockState::locked, 10s, 18s));
+}
+
+TEST(OneOfManyVoters, KeepsItsVoteThroughAPowerCutOfThemAll) {
+  const Rehearsal run = night(R"({ at = "4s", for = "3s", do = "power-off", node = ["near-*", "far-*"] })");
+  EXPECT_TRUE(stayed(run, "near-1", LockState::locked, 14s, 18s));
+}
+
+TEST(OneOfManyVoters, VotesOnAFirstNightHoweverLateItComes) {
+  const Rehearsal run = night(R"({ at = "0s", for = "8s", do = "power-off", node = "far-*" },
+    { at = "4s", do = "found", node = "gm-main" })");
+  EXPECT_TRUE(stayed(run, "near-1", LockState::locked, 15s, 18s));
+}
+
+TEST(OneOfManyVoters, NeedsADeclarationIfMostHaveLostTheirDisksInMidShow) {
+  const Rehearsal run =
+      night(R"({ at = "4s", for = "1s", do = "power-off", node = ["near-*", "far-*"], disk = "empty" },
+    { at = "9s", do = "declare-off", node = "gm-main" })");
+  EXPECT_TRUE(never_locked(run, "near-1", 6s, 9s));
+  EXPECT_TRUE(stayed(run, "near-1", LockState::locked, 15s, 18s));
+}
+
+}  // namespace
+}  // namespace corvane::test
