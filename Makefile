@@ -72,6 +72,8 @@ defects: | packages
 soak: everything
 	$(PYTEST) -m 'soak and not realtime'
 	WALL_CLOCK=1 $(PYTEST) -m 'soak and realtime'
+	TEST_VOTERS=few $(PYTEST) -m 'not realtime and not soak' -n $(JOBS) --dist loadgroup $(call blackbox_files,rehearse rig_nights \
+	  changeover show_edits boxes kept_disks restore second_night backup_source outputs show_day short_blackout)
 
 audit: corvane
 	cd tests/audit && CORVANE_VOTERS=devices CORVANE=$(abspath $(BUILD))/corvane $(PYTHON) -m outside all

@@ -6,7 +6,8 @@ from pathlib import Path
 import pytest
 
 # Most tests choose their faults for a quorum of all devices. A test of the usual voters passes `--voters few`.
-os.environ["CORVANE_VOTERS"] = "devices"
+# `make soak` also plays with the usual voters those tests that need no particular quorum.
+os.environ["CORVANE_VOTERS"] = os.environ.get("TEST_VOTERS", "devices")
 # Installed nodes send the test signal, so that what they play can be checked.
 os.environ["CORVANE_TEST_SIGNAL"] = "1"
 # Most tests give their nodes no keys. A test of what is refused without them takes `safe_defaults`.

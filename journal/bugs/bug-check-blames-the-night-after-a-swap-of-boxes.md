@@ -1,4 +1,4 @@
-# The checker blames the night after two boxes changed places (open)
+# The checker blames the night after two boxes changed places
 
 **Seen.** The next night started on the same disks. Each box rightly played its new place's routes, and the report broke `play` and `gaps`.
 

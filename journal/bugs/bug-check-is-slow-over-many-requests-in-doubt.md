@@ -1,4 +1,4 @@
-# The checker takes minutes over a night with many requests in doubt (open)
+# The checker takes minutes over a night with many requests in doubt
 
 **Seen.** `swarm --edits --stores --copies --replay 88100153` all but hung. The night itself took 7 s.
 

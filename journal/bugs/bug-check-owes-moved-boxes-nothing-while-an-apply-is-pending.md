@@ -1,4 +1,4 @@
-# The checker owed moved boxes nothing while the apply was pending (partly open)
+# The checker owed moved boxes nothing while the apply was pending
 
 **Seen.** An apply swapped two boxes, and waited for a third device. In forged evidence either box stopped its routes, and no promise broke.
 

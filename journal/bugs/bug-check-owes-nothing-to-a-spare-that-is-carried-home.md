@@ -1,4 +1,4 @@
-# The checker owes nothing to a spare that is carried to its place's own cables (open)
+# The checker owes nothing to a spare that is carried to its place's own cables
 
 **Seen.** A spare took an amplifier's place from another node's cables, and was later plugged in on the amplifier's own. A dropped route that was planted in its evidence passed.
 

@@ -18,7 +18,9 @@ A new leader looks for a request's part at removed receivers too.
 **Cost.** After a restart, such requests are `pending` for as long as the removal is. On a store that has proved old they are `pending` until the box is heard, and a restart no longer ends that.
 A ledger's record has a new field, which earlier builds skip.
 
-**Open.** If no device shows that the store is old, and the crew removes the receiver as switched off, its requests are still `superseded`. Take two nights. In one, a patch waits for a dead amplifier,
+**At first left open.** If no device shows that the store is old, and the crew removes the receiver as switched off, its requests are still `superseded`. Take two nights. In one, a patch waits for a dead amplifier,
 the controller restarts, and the crew removes the amplifier. In the other the amplifier came back and the patch was acknowledged, and then it died, and the controller returned on a copy from before that.
 The store, every disk in reach and the requests are the same in both, so the answer is the same. The first night is plain use, and its request must end; so the second is told `superseded`.
 The only other answer, `pending` for ever on both nights, trades this for `request-stays-pending` on the commoner night. The case is `removal-on-an-old-store-changes-a-word`.
+
+**Mended** by `2ee33ec4`. That case passes unchanged, and is the test `AnOldStoresPatch.KeepsItsWordThoughNoDeviceShowsThatStoreToBeOld`.

@@ -1,4 +1,4 @@
-# Deleting a renumbering's `was` lines gives a rack its neighbour's disk (open)
+# Deleting a renumbering's `was` lines gives a rack its neighbour's disk
 
 **Seen.** The next `up --disks` exchanges two racks' files, and one rack is lost. Putting the lines back does not mend it. Only a rig is concerned.
 
@@ -9,4 +9,6 @@
 **Tried, and undone.** No disk moved between two nodes that were both in the file with no `was`. That mended the first case. A second reviewer showed that a rack which had once run under its first name was still lost,
 and that its neighbour now played its sound, which is worse. The rig would have to take its uids from the stored show.
 
-**Tests.** Two expected failures in `test_kept_disks.py`.
+**Fix.** The rig knows its racks by the show on its disks (`33a2da67`).
+
+**Tests.** `test_racks_that_were_renumbered_play_tomorrow_though_the_file_has_lost_its_was_lines` and `test_a_rack_that_was_renamed_twice_to_a_removed_racks_name_plays_tomorrow`.

@@ -28,6 +28,7 @@ from .truth import Truth
 from .venue import VenueNight
 from .venue_judge import VenueJudge
 
+ONLY_ADMITTED_BREACHES = 3
 WORST = ("clock_spread_ns", "echo_ms")
 NIGHTS = {"sqlite": Night, "etcd": Night, "native": NativeNight, "clocks": ClockNight, "clocks-sim": ClockNight,
           "venue": VenueNight, "day-sqlite": Day, "day-etcd": Day, "day-native": NativeDay}
@@ -127,7 +128,9 @@ def main():
             for name, value in verdict["figures"].items():
                 totals[name] = max(totals[name], value) if name in WORST else totals[name] + value
     print("Nights that broke each promise:", dict(sorted(nights.items())), "\nIn all:", dict(sorted(totals.items())))
-    return any(name.endswith("beyond the limits") for name in nights)
+    if any(name.endswith("beyond the limits") for name in nights):
+        return 1
+    return ONLY_ADMITTED_BREACHES if nights else 0
 
 
 if __name__ == "__main__":
