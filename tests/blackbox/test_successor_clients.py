@@ -4,7 +4,7 @@ import json
 import sys
 
 import pytest
-from guests import API
+from guests import API, GEAR
 from nmos import CONNECTION, NODE
 from pace import at_paces
 from product import CORVANE
@@ -108,6 +108,30 @@ def test_an_early_cue_follows_the_patch_there_and_back(pair):
         before = leader.program.await_that(leader.armed)
         assert leader.machine.run(CORVANE, "route", *words, "--controller", API).returncode == 0
         leader.program.await_that(lambda: len(armed := leader.armed()) == 1 and armed != before)
+
+
+@at_paces("deadlines")
+@pytest.mark.parametrize("by", ["route", "show"])
+def test_narrow_activations_that_are_far_ahead_leave_room_for_a_patch(hall, by):
+    gear = GEAR.replace("outputs = 8", 'outputs = 72, link = { rate = "100M" }')
+    streams = MUSIC + ', { name = "band-{1..9}", from = "box", channels = 8 }'
+    routes = '{ stream = "music", to = "amp" }'
+    plant = EditedPlant(hall, streams, routes, gear)
+    leader, _ = leader_and_standby(plant)
+    leader.program.await_that(lambda: "A second controller is running" in str(leader.get("health")))
+    for number in range(1, 9):
+        assert leader.schedule(8 * number + 1, 3600, f"band-{number}") == 202
+    armed = leader.armed()
+
+    edits = [{"action": "add", "stream": f"band-{n}", "receiver": "amp", "output": n, "channels": 1} for n in range(1, 10)]
+    body = json.dumps({"id": "too-much", "edits": edits})
+    leader.program.await_that(lambda: "would carry" in leader.machine.run("curl", "-s", "-d", body, f"http://{API}/api/v1/routes").stdout)
+    leader.program.await_that(lambda: len(set(leader.armed()) - set(armed)) >= len(armed))
+
+    wider = plant.write("wider.toml", streams, routes + ', { stream = "band-9", to = "amp", output = 3, channels = 1 }', gear)
+    words = ("add", "band-9:1", "amp:3", "--wait", "1") if by == "route" else ("apply", wider)
+    done = leader.machine.run(CORVANE, by, *words, "--controller", API)
+    assert "band-9" in str(leader.get("routes")), done.stdout + done.stderr
 
 
 class StillOpen(Exception):

@@ -41,6 +41,25 @@ TEST_F(AtTheDesk, AnEditForAVersionOfTheTableIsRefusedOnceTheRoutesHaveChanged) 
   EXPECT_EQ(ask(edit).refusal, Refusal::changed);
 }
 
+TEST_F(AtTheDesk, AnArmedEditForAVersionSwitchesOnlyIfTheRoutesAreStillTheSame) {
+  std::vector<std::string> ids;
+  for (const NodeId node : {0, 1}) {
+    Edit edit = swap(node, 0, 1);
+    edit.if_version = desk().devices()[node].version;
+    Request later = request(edit);
+    later.at = model.show_time() + 3s;
+    ids.push_back(ask(later).id);
+  }
+  EXPECT_EQ(ask(add(0, 0, 7)).outcome, Outcome::acknowledged);
+  model.node(0).reboot();
+  model.controller().reboot();
+  model.run_for(6s);
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 7)});
+  EXPECT_EQ(desk().reply(ids[0]).value().outcome, Outcome::superseded);
+  EXPECT_EQ(playing(1), Feeds{stereo(0, 1)});
+  EXPECT_EQ(desk().reply(ids[1]).value().outcome, Outcome::acknowledged);
+}
+
 TEST_F(AtTheDesk, ARouteOfAWideAddsOwnStreamPlaysOnUnderItThroughARestart) {
   ask(Patch{{{Verb::add, rack(0), 2, "mix-1", 0, 1}, {Verb::add, rack(0), 3, "mix-7", 0, 1}}});
   const Feeds before = playing(0);

@@ -6,6 +6,7 @@
 
 #include "api/nmos/connections.hpp"
 #include "api/nmos/parameters.hpp"
+#include "control/early_cues.hpp"
 
 namespace corvane::api::nmos {
 namespace {
@@ -276,6 +277,8 @@ void Connections::keep_crews_patches() {
 void Connections::follow(const Ticket& ticket, const Reply& reply, Duration deadline) {
   if (!is_under_way(ticket)) return;
   if (reply.outcome == Outcome::refused) return abandon(ticket, {400, reply.reason, reply});
+  if (reply.reason == control::kMakingRoom)
+    return service_.server->after(kGlance, [=, this] { refresh([=, this] { hand_over({ticket}); }); });
   if (reply.outcome == Outcome::unavailable && ticket->scheduled) {
     ticket->handed_over = false;
     ticket->inherited = true;

@@ -1,6 +1,7 @@
 #include "api/nmos/early_cues.hpp"
 
 #include "api/request_reader.hpp"
+#include "control/early_cues.hpp"
 
 namespace corvane::api::nmos {
 namespace {
@@ -9,6 +10,7 @@ using control::Outcome;
 
 constexpr Duration kPatience = 5s;
 constexpr Duration kGlance = 20ms;
+constexpr Duration kPauseForOthers = 2s;
 
 /// Half of the cues that a receiver can have waiting. The crew's recalls need the others.
 constexpr std::size_t kMostAtADevice = 128;
@@ -16,7 +18,7 @@ constexpr std::size_t kMostAtADevice = 128;
 constexpr int kMostLightChannels = 8;
 constexpr Duration kHeavyLead = 60s;
 
-std::string prefix_of(std::uint32_t output) { return fmt::format("nmos-early-{}-", output + 1); }
+std::string prefix_of(std::uint32_t output) { return fmt::format("{}{}-", control::kEarlyCue, output + 1); }
 
 /// Tells the activation and its edit. The rest of an id lets an edit that was withdrawn be armed again.
 std::string stem_of(const std::string& cue) { return cue.substr(0, cue.rfind('-')); }
@@ -42,9 +44,9 @@ bool EarlyCues::is_light(const control::Edit& edit) const {
 }
 
 bool EarlyCues::take_place(NodeId node, const control::Request& cue) {
-  std::map<std::string, ShowTime>& places = places_[node];
-  std::erase_if(places, [&](const auto& it) { return it.second < service_.lookout.survey().time; });
-  if (places.size() < kMostAtADevice) places.emplace(stem_of(cue.id), cue.at.value_or(ShowTime{}));
+  std::map<std::string, Place>& places = places_[node];
+  std::erase_if(places, [&](const auto& it) { return it.second.at < service_.lookout.survey().time; });
+  if (places.size() < kMostAtADevice) places.emplace(stem_of(cue.id), Place{cue.at.value_or(ShowTime{})});
   return places.contains(stem_of(cue.id));
 }
 
@@ -65,12 +67,22 @@ std::string EarlyCues::keep(const control::ListedDevice& device, std::uint32_t o
     return {};
   const bool is_soon = activation.at - kHeavyLead < service_.lookout.survey().time;
   if (!(is_soon || is_light(patch.edits.front())) || !take_place(device.node, request)) return {};
+  const std::string stem = stem_of(request.id);
+  const Place& place = places_[device.node][stem];
+  if (StatusPoller::now() < place.resumes) return {};
+  request.id += fmt::format(".{}", place.withdrawals);
   service_.hatch.ask(
       [request, version = service_.version](control::ControllerApi& desk) mutable {
         request.ticket = desk.ticket();
         return desk.show()->version == version ? desk.submit(request) : control::Reply{};
       },
-      [](const control::Reply&) {});
+      [this, node = device.node, stem](const control::Reply& reply) {
+        // The leader has withdrawn it to make room for a request, which is to have that room first.
+        const auto lost = places_[node].find(stem);
+        if (reply.outcome != Outcome::superseded || lost == places_[node].end()) return;
+        ++lost->second.withdrawals;
+        lost->second.resumes = StatusPoller::now() + kPauseForOthers;
+      });
   return request.id;
 }
 

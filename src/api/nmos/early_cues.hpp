@@ -27,13 +27,19 @@ class EarlyCues {
                 const std::function<void(bool)>& then = {});
 
  private:
+  struct Place {
+    ShowTime at;
+    int withdrawals = 0;  ///< by the leader. Each needs a new id
+    Duration resumes{};   ///< when it may be armed again
+  };
+
   bool is_light(const control::Edit& edit) const;
   bool take_place(NodeId node, const control::Request& cue);
   void submit(const std::vector<control::Request>& withdrawals, Duration deadline,
               const std::function<void(bool)>& then);
 
   Service& service_;
-  std::map<NodeId, std::map<std::string, ShowTime>> places_;  ///< the cues that it has asked for, by their ids' stems
+  std::map<NodeId, std::map<std::string, Place>> places_;  ///< the cues that it has asked for, by their ids' stems
 };
 
 }  // namespace corvane::api::nmos

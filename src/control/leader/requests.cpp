@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/pattern.hpp"
+#include "control/early_cues.hpp"
 #include "control/table/edit.hpp"
 #include "control/table/settings.hpp"
 #include "control/table/step.hpp"
@@ -162,8 +163,9 @@ RequestLog::Entry Requests::entry_for(const Try& asked) const {
 }
 
 Reply Requests::apply(const Try& asked) {
-  return outcomes_.add_recorded(entry_for(asked), show_.applies().submit(asked.request, asked.digest, asked.now),
-                                asked.now);
+  const auto makes_room = [&] { return withdraw_early_cues(asked, {}); };
+  return outcomes_.add_recorded(entry_for(asked),
+                                show_.applies().submit(asked.request, asked.digest, asked.now, makes_room), asked.now);
 }
 
 Reply Requests::begin(const Try& asked) {
@@ -186,6 +188,8 @@ Reply Requests::begin(const Try& asked) {
   const Checked<> sound = intake_.set_time(asked.request, false, *parts, asked.now).and_then([&] {
     return intake_.vet(*parts, asked.now);
   });
+  if (!sound && sound.error().refusal == Refusal::overload && withdraw_early_cues(asked, receivers_in(*parts)))
+    return unavailable(kMakingRoom);
   // The keepers may know that a removed receiver has given up its room.
   if (!sound)
     return reject(asked, sound.error(),
@@ -193,6 +197,27 @@ Reply Requests::begin(const Try& asked) {
   if (patch && patch->hold == Hold::after_checks) return unavailable(kHeld);
   const std::vector<Uid> listed = receivers_in(*parts);
   return queue(asked, listed, std::move(*parts), true);
+}
+
+/// Those at the `nearest` receivers, or else all. True while any is on its way out. A cue that another store's leader
+/// armed is the only copy of its activation, and stays.
+bool Requests::withdraw_early_cues(const Try& asked, const std::vector<Uid>& nearest) {
+  if (asked.request.id.starts_with(kEarlyCue) || receivers_.knows_store_is_old()) return false;
+  std::vector<std::string> near;
+  std::vector<std::string> far;
+  for (const auto& [uid, mirror] : receivers_.mirrors()) {
+    for (const proto::Cue* cue : mirror.table().cues()) {
+      if (cue->fired() == 0 && cue->id().starts_with(kEarlyCue) && mirror.is_responsive(asked.now) &&
+          outcomes_.reply(cue->request(), {}, asked.now))
+        (std::ranges::count(nearest, uid) > 0 ? near : far).push_back(cue->id());
+    }
+  }
+  bool is_any_leaving = false;
+  for (const std::string& cue : near.empty() ? far : near) {
+    const Request withdrawal{fmt::format("nmos-room-{:016x}", key_of(cue)), "nmos", Withdraw{cue}};
+    is_any_leaving |= submit(withdrawal, {}, asked.now).outcome == Outcome::pending;
+  }
+  return is_any_leaving;
 }
 
 /// While the write of an apply is open, nothing may come to use what it removes.
