@@ -19,6 +19,10 @@ std::int32_t to_l24(double sample) {
   return static_cast<std::int32_t>(std::lround(std::clamp(sample * kFullScale, -kFullScale, kFullScale - 1)));
 }
 
+Result<> written_over(const std::filesystem::path& path, std::string_view with) {
+  return fail("{} has been written over with {}; apply it under a new name", path.string(), with);
+}
+
 }  // namespace
 
 SoundFile::Stamp SoundFile::read_stamp() const {
@@ -63,38 +67,61 @@ Result<std::unique_ptr<SoundFile>> SoundFile::open(const std::filesystem::path& 
   const SndfileHandle& sound = opened->sound_;
   if (sound.frames() <= 0) return fail("{} holds no samples; give a file with some sound in it", file.string());
   opened->file_channels_ = sound.channels();
+  opened->same_at_ = opened->stamp_;
   opened->frames_ = opened->frames_now_;
   opened->frame_bytes_ = channels * media::kSampleBytes;
   opened->blocks_ = std::vector<Block>((opened->frames_ + kBlockFrames - 1) / kBlockFrames);
   return opened;
 }
 
+Result<> SoundFile::decode(std::size_t block, std::vector<std::uint8_t>& bytes) {
+  const std::int64_t first = static_cast<std::int64_t>(block) * kBlockFrames;
+  const std::int64_t frames = std::min(kBlockFrames, frames_ - first);
+  std::vector<double> chunk(file_channels_ * frames);
+  if (!go_to(first) || sound_.readf(chunk.data(), frames) != frames || stamp_ != read_stamp()) {
+    stamp_.reset();  // a decoder that has failed may not seek again
+    return fail("cannot read {} beyond {} s", path_.string(), first / media::kSampleRate);
+  }
+  next_frame_ = first + frames;
+  bytes.resize(frames * frame_bytes_);
+  std::uint8_t* out = bytes.data();
+  for (std::size_t frame = 0; frame < chunk.size(); frame += file_channels_) {
+    for (std::size_t channel = 0; channel * media::kSampleBytes < frame_bytes_; ++channel, out += media::kSampleBytes) {
+      const std::size_t source = channel < file_channels_ ? channel : channel % file_channels_;
+      store_be<std::int32_t, media::kSampleBytes>(out, to_l24(chunk[frame + source]));
+    }
+  }
+  const std::size_t digest = std::hash<std::string_view>{}({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+  std::optional<std::size_t>& known = blocks_[block].digest;
+  if (stamp_ != same_at_ && known != digest) return written_over(path_, "another sound");
+  if (!known && std::ranges::any_of(bytes, [](std::uint8_t it) { return it != 0; })) sounding_.push_back(block);
+  known = digest;
+  return {};
+}
+
+/// By its old header, a file that has been written over could be loud noise. But it may only have been copied again, so
+/// it plays on if samples of all that has been read of it are the same.
+Result<> SoundFile::read_again() {
+  constexpr std::size_t kSamples = 16;
+  Result<> same = read_header();
+  if (!same || stamp_ == same_at_) return same;
+  if (std::cmp_not_equal(sound_.channels(), file_channels_))
+    return fail("{} no longer has {} channels", path_.string(), file_channels_);
+  if (frames_now_ != frames_) return written_over(path_, "another length");
+  std::vector<std::uint8_t> unused;
+  for (std::size_t each = 0; same && each < sounding_.size(); each += sounding_.size() / kSamples + 1)
+    same = decode(sounding_[each], unused);
+  if (same) same_at_ = stamp_;
+  return same;
+}
+
 Result<> SoundFile::load(std::size_t block) {
   Block& own = blocks_[block];
   if (own.bytes.empty()) {
-    const std::int64_t first = static_cast<std::int64_t>(block) * kBlockFrames;
-    const std::int64_t frames = std::min(kBlockFrames, frames_ - first);
-    // By its old header, a file that has been written over could be loud noise.
-    if (Result<> header = stamp_ == read_stamp() ? Result<>() : read_header(); !header) return header;
-    const auto file_channels = static_cast<std::size_t>(sound_.channels());
-    if (file_channels != file_channels_) return fail("{} no longer has {} channels", path_.string(), file_channels_);
-    if (frames_now_ != frames_)
-      return fail("{} has been written over with another length; apply it under a new name", path_.string());
-    std::vector<double> chunk(file_channels * frames);
-    if (!go_to(first) || sound_.readf(chunk.data(), frames) != frames || stamp_ != read_stamp()) {
-      stamp_.reset();  // a decoder that has failed may not seek again
-      return fail("cannot read {} beyond {} s", path_.string(), first / media::kSampleRate);
-    }
-    next_frame_ = first + frames;
-    own.bytes.resize(frames * frame_bytes_);
-    std::uint8_t* out = own.bytes.data();
-    for (std::size_t frame = 0; frame < chunk.size(); frame += file_channels) {
-      for (std::size_t channel = 0; channel * media::kSampleBytes < frame_bytes_;
-           ++channel, out += media::kSampleBytes) {
-        const std::size_t source = channel < file_channels ? channel : channel % file_channels;
-        store_be<std::int32_t, media::kSampleBytes>(out, to_l24(chunk[frame + source]));
-      }
-    }
+    if (Result<> same = stamp_ == read_stamp() && stamp_ == same_at_ ? Result<>() : read_again(); !same) return same;
+    std::vector<std::uint8_t> bytes;
+    if (Result<> decoded = decode(block, bytes); !decoded) return decoded;
+    own.bytes = std::move(bytes);
     held_.push_back(block);
   }
   own.is_loaded = true;

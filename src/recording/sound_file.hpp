@@ -40,6 +40,7 @@ class SoundFile {
     std::vector<std::uint8_t> bytes;
     std::atomic<bool> is_loaded = false;
     mutable std::atomic<int> readers = 0;
+    std::optional<std::size_t> digest;  ///< of what it last held
   };
 
   /// The file's size, and the time of its last change.
@@ -48,6 +49,8 @@ class SoundFile {
   Stamp read_stamp() const;
   Result<> read_header();
   bool go_to(std::int64_t frame);
+  Result<> decode(std::size_t block, std::vector<std::uint8_t>& bytes);
+  Result<> read_again();
   Result<> load(std::size_t block);
 
   std::filesystem::path path_;
@@ -60,7 +63,9 @@ class SoundFile {
   std::int64_t next_frame_ = 0;  ///< that `sound_` would read
   std::size_t frame_bytes_ = 0;
   std::vector<Block> blocks_;
-  std::vector<std::size_t> held_;  ///< the blocks that have memory
+  std::vector<std::size_t> held_;      ///< the blocks that have memory
+  std::vector<std::size_t> sounding_;  ///< the blocks that have been read, but for silent ones
+  std::optional<Stamp> same_at_;       ///< when the file was last known to hold the sound that it was opened with
   bool is_whole_ = false;
 };
 

@@ -165,7 +165,7 @@ class LongFile : public testing::Test {
   /// Half a minute of noise, in which every whole second begins with 0x1234.
   void write(int format, int channels = 1) const {
     std::vector<std::int16_t> samples(channels * media::samples_in(30s));
-    std::ranges::generate(samples, std::minstd_rand(format));
+    std::ranges::generate(samples, std::minstd_rand(channels));
     for (std::size_t at = 0; at < samples.size(); at += media::kSampleRate) samples[at] = 0x1234;
     SndfileHandle(path_.string(), SFM_WRITE, format, channels, media::kSampleRate)
         .write(samples.data(), std::ssize(samples));

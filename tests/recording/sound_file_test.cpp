@@ -11,8 +11,8 @@ namespace {
 struct ASoundFile : testing::Test {
   ~ASoundFile() override { std::filesystem::remove(path); }
 
-  void write(std::size_t frames) const {
-    const std::vector<std::int16_t> samples(frames, 1);
+  void write(std::size_t frames, std::int16_t level = 1) const {
+    const std::vector<std::int16_t> samples(frames, level);
     SndfileHandle(path, SFM_WRITE, SF_FORMAT_WAV | SF_FORMAT_PCM_16, 1, 48'000)
         .write(samples.data(), std::ssize(samples));
   }
@@ -29,6 +29,22 @@ TEST_F(ASoundFile, ThatIsWrittenOverIsNotPlayedAtItsOldLength) {
   EXPECT_THAT(loaded.error().message, testing::HasSubstr("written over with another length"));
   write(10'000);
   EXPECT_TRUE(file->keep_only({0}));
+}
+
+TEST_F(ASoundFile, ThatIsWrittenOverAtTheSameLengthPlaysOnOnlyIfItsSoundIsTheSame) {
+  write(20'000);
+  const std::unique_ptr<SoundFile> file = SoundFile::open(path, 1).value();
+  ASSERT_TRUE(file->keep_only({0}));
+  const auto opened = std::filesystem::last_write_time(path);
+  write(20'000, 2);
+  std::filesystem::last_write_time(path, opened + std::chrono::seconds(1));
+  for (int tries = 0; tries < 2; ++tries) {
+    const Result<> loaded = file->keep_only({10'000});
+    ASSERT_FALSE(loaded);
+    EXPECT_THAT(loaded.error().message, testing::HasSubstr("written over with another sound"));
+  }
+  write(20'000);
+  EXPECT_TRUE(file->keep_only({10'000}));
 }
 
 TEST_F(ASoundFile, WhoseHeaderCountsOnlyAPartOfItIsRefusedByItsSenderToo) {
