@@ -30,6 +30,10 @@ Sources sources_of(const CheckContext& context, const Feed& feed) {
   return sources;
 }
 
+bool is_reverted(const Rack::Spell& spell, const Rack::Spell& next) {
+  return spell.on_backup_from != kForever && !next.began_on_backup() && next.feed.backup == spell.feed.backup;
+}
+
 TrueTime after_a_switch(const CheckContext& context, const Rack& rack, TrueTime from) {
   return first_clear(context.history.node(rack.node).frozen + rack.without_time, from,
                      can_stall(context.report.manifest) ? kLongestStall : kSlowestSwitch);
@@ -58,7 +62,7 @@ std::vector<Tail> tails_of(const CheckContext& context, const Rack& rack, std::i
     known_over = std::max(known_over, first_clear(context.history.node(rack.node).frozen, given_up + length, 1ms));
     const auto next = std::find_if(spell + 1, rack.spells.end(), feeds);
     const bool goes_on = next != rack.spells.end() && next->life == spell->life &&
-                         next->started < spell->stopped + 1ms &&
+                         next->started < spell->stopped + 1ms && !is_reverted(*spell, *next) &&
                          std::ranges::includes(sources_of(context, next->feed), sources_of(context, spell->feed));
     if (goes_on) continue;
     Spans sounding;

@@ -75,6 +75,17 @@ TEST_F(AFailover, OutlastsARestartBeforeTheFirstControllerAndThenItsArrival) {
   EXPECT_EQ(ends_playing(run, "amp"), Names{"dj"});
 }
 
+TEST_F(AFailover, ThatIsRevertedUnderAMuteHasPlayedOutBeforeTheUnmute) {
+  start_with("plain.toml", with_a_backup({{R"(backup = "dj")", R"(backup = "dj", delay = "1s")"}}));
+  const Rehearsal run =
+      play(kDeskRestarts + std::string(R"({ at = "7s", do = "set-outputs", node = "amp", muted = true },
+    { at = "8s", do = "revert-route", node = "amp" },
+    { at = "8.3s", do = "set-outputs", node = "amp", muted = false })"));
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+  const auto unmute = run.facts<evidence::LevelSet>("amp").back();
+  EXPECT_TRUE(!unmute.level.muted && unmute.when > TrueTime{} + 9s);
+}
+
 TEST_F(AFailover, IsNotMadeForAStallThatTheReceiversOwnLatencyCovers) {
   start_with("recorder.toml",
              with_a_backup(

@@ -11,10 +11,11 @@ constexpr Duration kLongestPacket = 20ms;
 }  // namespace
 
 bool Tails::loses_any(const Sources& old, const Sources& next) {
-  return std::ranges::any_of(old, [&](const Channel& had) {
-    const auto is_same = [&](const Channel& it) { return it.stream == had.stream && it.number == had.number; };
-    return had.stream != 0 && (had.is_moved || std::ranges::none_of(next, is_same));
-  });
+  const bool is_reverted = old[1].is_selected_backup && !next[1].is_selected_backup && next[1].stream == old[1].stream;
+  return is_reverted || std::ranges::any_of(old, [&](const Channel& had) {
+           const auto is_same = [&](const Channel& it) { return it.stream == had.stream && it.number == had.number; };
+           return had.stream != 0 && (had.is_moved || std::ranges::none_of(next, is_same));
+         });
 }
 
 void Tails::note_table(const Table& table) {
@@ -40,7 +41,8 @@ void Tails::note_patch(std::span<const media::Route> routes) {
       Output& output = next[route.output + each];
       output.sources[0] = {stream_key(route.stream), route.first_channel + each, route.stream.sender};
       if (const auto& backup = route.backup)
-        output.sources[1] = {stream_key(backup->stream), backup->first_channel + each, backup->stream.sender};
+        output.sources[1] = {stream_key(backup->stream), backup->first_channel + each, backup->stream.sender,
+                             backup->is_selected};
       output.delay = Duration{1s} * route.delay_samples / media::kSampleRate;
     }
   }
@@ -60,7 +62,8 @@ void Tails::note_hold(LocalTime now) {
 }
 
 bool Tails::is_losing_a_source(std::size_t output, const proto::Output& wanted) const {
-  const Sources next{{{wanted.stream(), wanted.channel()}, {wanted.backup(), wanted.backup_channel()}}};
+  const Sources next{
+      {{wanted.stream(), wanted.channel()}, {wanted.backup(), wanted.backup_channel(), 0, wanted.on_backup()}}};
   return output < outputs_.size() && (outputs_[output].is_losing_a_source || loses_any(outputs_[output].sources, next));
 }
 

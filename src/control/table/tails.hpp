@@ -32,7 +32,8 @@ class Tails {
     StreamKey stream = 0;
     std::uint32_t number = 0;
     Uid sender = 0;
-    bool is_moved = false;  ///< the table gives the stream another sender
+    bool is_selected_backup = false;  ///< a revert takes its sound away, though the route keeps it
+    bool is_moved = false;            ///< the table gives the stream another sender
   };
   /// Of a route's first source, and of its backup.
   using Sources = std::array<Channel, 2>;
