@@ -65,6 +65,10 @@ class LatencyTracker {
   /// From a sender's packet. True if best() may have changed.
   bool hear(const LatencyClaim& theirs, LocalTime now);
 
+  /// From a neighbour that went from these very settings to that claim. It lasts until the settings change.
+  void take_from_successor(const LatencyClaim& theirs);
+  bool is_behind(const LatencyClaim& theirs) const { return theirs.version > std::max(best().version, show_version_); }
+
   /// What the settings say of the show's latency. A device passes on only this, so a forged packet cannot spread.
   const LatencyClaim& own() const { return own_; }
   const LatencyClaim& best() const { return heard_ ? *heard_ : own_; }
@@ -84,6 +88,7 @@ class LatencyTracker {
   std::uint64_t show_version_ = 0;
   std::optional<LatencyClaim> heard_;
   LocalTime heard_at_;
+  bool is_from_successor_ = false;
 };
 
 }  // namespace corvane::media

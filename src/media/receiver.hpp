@@ -107,6 +107,9 @@ class Receiver {
   /// What another device has on a controller's word. Only a device that has nothing but its file follows it.
   void hear_neighbour(const LatencyClaim& theirs, LocalTime now);
 
+  /// See LatencyTracker::take_from_successor().
+  void follow_successor(const LatencyClaim& theirs);
+
   /// Whether, since the last call, a sender's file or a neighbour's older settings have given another latency, or a
   /// neighbour has said that it has only a file.
   bool take_dispute() { return std::exchange(is_disputed_, false); }

@@ -40,6 +40,11 @@ void Receiver::hear_neighbour(const LatencyClaim& theirs, LocalTime now) {
   if (tracker_.hear(theirs, now)) follow_latency({});
 }
 
+void Receiver::follow_successor(const LatencyClaim& theirs) {
+  tracker_.take_from_successor(theirs);
+  follow_latency({});
+}
+
 void Receiver::note_dispute(const LatencyClaim& theirs) {
   const LatencyClaim& own = tracker_.own();
   is_disputed_ |=

@@ -94,6 +94,7 @@ void Device::reconfigure(const DeviceConfig& config) {
     return;
   }
   const control::RouteClientSettings& agent = config.keeper->routing;
+  missed_latency_.note_version(agent.show.digest);
   if (keeper_) {
     keeper_->reconfigure(*config.keeper);
     status_reporter_->set_controllers(agent.controllers);
@@ -168,9 +169,10 @@ void Device::hear_notice(const Notice& notice) {
   // On a first night the controller comes after the rack, and cannot have muted it.
   if (notice.back() == kHasBeenTold && std::cmp_greater(notice.front(), (now - started_).count()))
     receiver_.withhold_file_routes();
+  begin_turn();
+  missed_latency_.hear(notice, now);
   const std::optional<media::LatencyClaim> claim = latency_in(notice);
   if (!claim) return;
-  begin_turn();
   receiver_.hear_neighbour(*claim, now);
   // One device speaks for all that know no better. The others wait for different times, should it stop.
   const std::uint64_t own = receiver_.latency_tracker().own().version;
@@ -180,7 +182,10 @@ void Device::hear_notice(const Notice& notice) {
 }
 
 void Device::tell_latency(LocalTime now) {
-  const bool repeats = has_controller_ && receiver_.latency_tracker().own().version == media::LatencyClaim::kFromFile;
+  if (now >= missed_latency_.due()) tell_neighbours(missed_latency_.take_notice());
+  time_due_ = std::min(time_due_, missed_latency_.due());
+  const bool has_only_a_file = receiver_.latency_tracker().own().version == media::LatencyClaim::kFromFile;
+  const bool repeats = (has_controller_ && has_only_a_file) || missed_latency_.has_seen_a_change();
   if (repeats && next_notice_ == LocalTime{}) next_notice_ = now + kNoticeInterval + notice_delay(uid_);
   if (receiver_.take_dispute() && !std::exchange(owes_notice_, true))
     next_notice_ = std::max(next_notice_, now + notice_delay(uid_));

@@ -7,6 +7,7 @@
 #include "nodes/announcer.hpp"
 #include "nodes/failover_store.hpp"
 #include "nodes/media_engine.hpp"
+#include "nodes/missed_latency.hpp"
 #include "nodes/route_keeper.hpp"
 #include "nodes/status_reporter.hpp"
 #include "nodes/timekeeper.hpp"
@@ -128,6 +129,7 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   std::uint64_t differing_copies_ = 0;
   MediaEngine engine_;
   media::Receiver& receiver_;
+  MissedLatency missed_latency_{uid_, receiver_};
   std::optional<RouteKeeper> keeper_;
   std::optional<FailoverStore> failovers_;         ///< if it has no keeper
   std::optional<StatusReporter> status_reporter_;  ///< if it has a keeper

@@ -21,6 +21,8 @@ enum NoticeKind : std::uint64_t {
   kHoldsFailover,                         ///< see nodes/failover_store.hpp for these three
   kDoubtsFailover,
   kSendsBackup,
+  kRunsVersion,  ///< see nodes/missed_latency.hpp for these two
+  kRanVersion,
 };
 
 /// One box speaks for all that would say the same, because each waits for a time of its own.

@@ -691,7 +691,7 @@ TEST_F(LatencyEdits, WhereASenderMissedTheChangeTooTheEchoIsMarkedAndCounted) {
   EXPECT_FALSE(run.facts<evidence::Played>("wedge").back().unlocked);
 }
 
-TEST_F(LatencyEdits, DISABLED_ADeviceWhoseSenderMissedTheChangeTooLearnsItFromANeighbourWithNoController) {
+TEST_F(LatencyEdits, ADeviceWhoseSenderMissedTheChangeTooLearnsItFromANeighbourWithNoController) {
   const Rehearsal run = play(std::string(kSlower) + R"(
     { at = "3.9s", for = "2s", do = "cut", link = ["amp.*", "desk.*"], direction = "down", traffic = "control" },
     { at = "5s", do = "power-off", node = "control" })");
@@ -699,6 +699,22 @@ TEST_F(LatencyEdits, DISABLED_ADeviceWhoseSenderMissedTheChangeTooLearnsItFromAN
   EXPECT_EQ(last_latency(run, "wedge"), 54ms);
   EXPECT_EQ(last_latency(run, "amp"), 54ms);
   EXPECT_LT(run.report().clocks.echo, 1700ms);
+}
+
+TEST_F(LatencyEdits, ALatencyThatWasLearntFromANeighbourOutlastsThatNeighbour) {
+  const Rehearsal run = play(std::string(kSlower) + R"(
+    { at = "3.9s", for = "2s", do = "cut", link = ["amp.*", "desk.*"], direction = "down", traffic = "control" },
+    { at = "5s", do = "power-off", node = "control" }, { at = "7s", for = "3s", do = "power-off", node = "wedge" })");
+  EXPECT_TRUE(run.holds({Promise::play}));
+  EXPECT_EQ(last_latency(run, "amp"), 54ms);
+  EXPECT_EQ(run.facts<evidence::LatencyChanged>("amp").size(), 1);
+}
+
+TEST_F(LatencyEdits, DISABLED_AChangeIsLearntFromANeighbourThatHasRestartedSince) {
+  const Rehearsal run = play(std::string(kSlower) + R"(
+    { at = "3.9s", for = "4s", do = "cut", link = ["amp.*", "desk.*"], direction = "down", traffic = "control" },
+    { at = "5s", do = "power-off", node = "control" }, { at = "6s", for = "1s", do = "power-off", node = "wedge" })");
+  EXPECT_EQ(last_latency(run, "amp"), last_latency(run, "wedge"));
 }
 
 TEST_F(LatencyEdits, AnAmplifierWithOnlyAWrongFileTakesTheLatencyFromItsSender) {

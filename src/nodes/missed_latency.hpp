@@ -1,0 +1,44 @@
+// How a device that missed a change of latency learns of it from a neighbour, with no controller.
+//
+// A neighbour's notice may be of a fork, or of another plant. So the device names the version that it runs, and follows
+// only if a neighbour ran that very version, and went on from it to the change.
+#pragma once
+
+#include <deque>
+
+#include "media/receiver.hpp"
+#include "nodes/latency_notice.hpp"
+
+namespace corvane::nodes {
+
+class MissedLatency {
+ public:
+  MissedLatency(Uid device, media::Receiver& receiver) : delay_(notice_delay(device)), receiver_(receiver) {}
+
+  /// After the receiver has been given the settings of the version with this digest.
+  void note_version(std::uint64_t digest);
+
+  /// Whether the show's latency has changed while this device ran. It then repeats its notice.
+  bool has_seen_a_change() const { return has_seen_a_change_; }
+
+  void hear(const Notice& notice, LocalTime now);
+
+  LocalTime due() const { return due_; }
+  /// Once it is due.
+  Notice take_notice() {
+    due_ = LocalTime::never();
+    return notice_;
+  }
+
+ private:
+  Duration delay_;
+  media::Receiver& receiver_;
+  std::deque<std::uint64_t> digests_;  ///< of the versions that it has run, the present one last
+  Duration latency_{};                 ///< of that one
+  bool has_seen_a_change_ = false;
+  media::LatencyClaim offered_;
+  Notice notice_{};
+  LocalTime due_ = LocalTime::never();
+};
+
+}  // namespace corvane::nodes
