@@ -124,6 +124,7 @@ Verdict PacketIntake::on_datagram(Leg leg, const wire::Datagram& datagram, Local
     if (copy.just_parted) copy.parted_for = own.age ? *own.age : *opened->renumbering.age;
   }
   copy.senders_latency = senders_latency;
+  copy.datagram = datagram.payload;
   copy.follows_others = opened->follows_others;
   copy.clock_error = clock_.quality().error;
   copy.shares_time = clock_.has_the_only_time() && !opened->renumbering.is_adrift && !opened->renumbering.age;

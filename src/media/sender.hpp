@@ -65,10 +65,17 @@ class Sender {
 
   void set_tags(const SourceTags& tags) { info_.tags = tags; }
 
+  /// See platform::Converters for both.
+  void note_source(std::uint64_t missing_channels, std::optional<SampleTime> written_until) {
+    info_.missing_channels = missing_channels;
+    written_until_ = written_until;
+  }
+
   /// Takes all that has been set in `described`, and keeps its own progress. Safe in real time.
   void follow(const Sender& described) {
     const bool is_first = info_.is_first;
     stream_ = described.stream_;
+    written_until_.reset();
     latency_ = described.latency_;
     latencies_ = described.latencies_;
     info_ = described.info_;
@@ -84,10 +91,10 @@ class Sender {
   const SenderInfo& info() const { return info_; }
   LatencyRange latencies() const { return latencies_; }
 
-  /// The oldest packet that a backlog may begin with at `now`.
-  PacketNumber first_in_time(ShowTime now) const {
+  /// The oldest packet that a backlog `from` a packet on may begin with at `now`.
+  PacketNumber first_in_time(PacketNumber from, ShowTime now) const {
     const Cadence& cadence = packetiser_.cadence();
-    return cadence.first_from(sample_at(now) - cadence.playout_offset(latency_) + 1);
+    return cadence.first_from(sample_at(now) - cadence.playout_offset(latency_for(from, now)) + 1);
   }
 
   /// The packet to send at `now`, if one is due. It begins with what is captured after the first call. After a pause it
@@ -97,7 +104,7 @@ class Sender {
     const Cadence& cadence = packetiser_.cadence();
     if (!next_) {
       move_to(cadence.first_from(sample_at(now) + 1));
-    } else if (cadence.deadline(*next_, latency_) <= now) {
+    } else if (cadence.deadline(*next_, latency_for(*next_, now)) <= now) {
       skip_to(now);
     }
     if (now >= next_burst_) begin_burst(now);
@@ -111,7 +118,7 @@ class Sender {
   /// this skips it, and more each time, until what is sent has time to arrive.
   bool keeps_up(ShowTime instant, Duration capture_delay) {
     if (instant - capture_delay - next_time_ < latency_ / 8) lead_ = {};
-    if (instant + lead_ / 4 < packetiser_.cadence().deadline(*next_, latency_)) return true;
+    if (instant + lead_ / 4 < packetiser_.cadence().deadline(*next_, latency_for(*next_, instant))) return true;
     lead_ = std::min<Duration>(std::max<Duration>(2 * lead_, 1ms), latency_ / 2);
     skip_to(instant);
     return false;
@@ -181,6 +188,7 @@ class Sender {
   // Senders that share a host stall together, and their whole backlogs at once would overflow a console's port.
   static constexpr Duration kLongestBurst = 8ms;
   static constexpr std::int64_t kMostVideoCredit = 16;
+  static constexpr Duration kLongestBuffer = 110ms;  ///< that a program writes at once, as a rule
   static constexpr Duration kBetweenBursts = 750us;
   static constexpr Duration kLongestStarvedGap = 100ms;  ///< longer than a busy scheduler keeps a thread waiting
 
@@ -190,6 +198,16 @@ class Sender {
   static constexpr double kSpareBitsPerSecond = 80e6;  ///< and a little less than that of 1 Gb/s
   static constexpr double kUsualSpareShare = 0.5;      ///< what a link has left when it is two thirds full
   static constexpr double kUsualSpareBitsPerSecond = 300e6;  ///< and a little less than that of 1 Gb/s
+
+  /// That a backlog must meet. A skip would only cut a late program's sound, if the backlog is but one of its buffers,
+  /// or if all that it has written is too late for the quickest receivers anyway.
+  Duration latency_for(PacketNumber from, ShowTime now) const {
+    if (!written_until_) [[likely]]
+      return latency_;
+    const ShowTime written = time_of(*written_until_);
+    const bool is_one_buffer = written - packetiser_.cadence().send_time(from) < kLongestBuffer;
+    return written + latency_ <= now || (written <= now && is_one_buffer) ? latencies_.longest : latency_;
+  }
 
   void begin_burst(ShowTime now) {
     const ShowTime last_burst = next_burst_ - kBetweenBursts;
@@ -216,7 +234,7 @@ class Sender {
 
   void skip_to(ShowTime now) {
     has_skipped_ = true;
-    const PacketNumber packet = first_in_time(now + lead_);
+    const PacketNumber packet = std::max(*next_, first_in_time(*next_, now + lead_));
     note_skipped(packet);
     if (const auto first = info_.is_first ? std::nullopt : goes_first(*next_, packet, now)) {
       first_of_skip_ = first;
@@ -249,6 +267,7 @@ class Sender {
   Duration latency_;        ///< that a backlog must meet, to be sent ahead of newer packets
   LatencyRange latencies_;  ///< of all receivers
   SenderInfo info_;
+  std::optional<SampleTime> written_until_;
   bool has_only_a_file_ = false;
   Duration first_total_{};  ///< the renumbering of its first packet
   std::optional<PacketNumber> next_;

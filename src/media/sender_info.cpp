@@ -20,6 +20,10 @@ constexpr std::size_t kCompactFlags = 6;
 constexpr std::uint8_t kIsAdrift = 8;
 constexpr int kTimeNameShift = 4;  // the flags' other bits, which are all that kAdrift holds
 
+/// A pair of contributing sources that begins so ends with the number of a group of 16 channels, in 2 bits, and a bit
+/// for each of them that is missing. An extension would silence PipeWire on the channels that work.
+constexpr std::uint64_t kMissingChannels = 0x6d69'7373'6564'0000;
+
 constexpr std::int64_t kLastMillisecond = 24h * 365 * 97 / 1ms;
 
 constexpr std::uint64_t low_bits(std::uint64_t value, int bits) { return value & ((std::uint64_t{1} << bits) - 1); }
@@ -39,7 +43,7 @@ constexpr std::int64_t samples_meant_by(std::int64_t offset) {
 
 /// What follows the fixed header.
 struct Additions {
-  std::array<std::uint32_t, 4 * kMostPacketTags> sources{};
+  std::array<std::uint32_t, 4 * kMostPacketTags + 2> sources{};
   std::uint8_t source_count = 0;
   wire::RtpElements elements;
 
@@ -56,6 +60,7 @@ std::uint8_t part_of_time_name(const SenderInfo& info, const Renumbering& renumb
 struct Form {
   std::size_t source_pairs = 0;
   std::size_t packet_tags = 0;
+  bool tells_of_missing = false;
   bool is_compact = false;
 };
 
@@ -63,6 +68,11 @@ Additions additions(const SenderInfo& info, const Renumbering& renumbering, std:
   Additions added{.elements = info.elements};
   for (std::size_t each = 0; each < form.source_pairs; ++each) {
     for (const Leg leg : kLegs) added.add_source(info.tags.by_generation[(packet + each) % info.tags.generations][leg]);
+  }
+  if (form.tells_of_missing) {
+    const std::uint64_t group = packet % 4;
+    const std::uint64_t pair = kMissingChannels | group << 16 | low_bits(info.missing_channels >> 16 * group, 16);
+    for (const int shift : {32, 0}) added.add_source(static_cast<std::uint32_t>(pair >> shift));
   }
   for (std::size_t each = 0; each < 2 * form.packet_tags; ++each) added.add_source(0);
   const auto total = floor<std::chrono::milliseconds>(renumbering.total);
@@ -80,8 +90,12 @@ Additions additions(const SenderInfo& info, const Renumbering& renumbering, std:
 
 /// Gives up what matters least. False if there is nothing left to give up.
 bool shorten(Form& form) {
-  if (form.source_pairs > 0) {
-    form.source_pairs = form.source_pairs > 1 ? 1 : 0;
+  if (form.source_pairs > 1) {
+    form.source_pairs = 1;
+  } else if (form.tells_of_missing) {
+    form.tells_of_missing = false;
+  } else if (form.source_pairs > 0) {
+    form.source_pairs = 0;
   } else if (form.packet_tags > 1) {
     --form.packet_tags;
   } else {
@@ -94,7 +108,7 @@ bool shorten(Form& form) {
 
 MutableBytes write_info(const SenderInfo& info, const Renumbering& renumbering, std::uint64_t packet, std::size_t room,
                         MutableBytes buffer) {
-  Form form{info.tags.generations, info.packet_tags};
+  Form form{info.tags.generations, info.packet_tags, info.missing_channels != 0};
   Additions added = additions(info, renumbering, packet, form);
   while (added.bytes() > room && shorten(form)) added = additions(info, renumbering, packet, form);
   if (added.bytes() > room && renumbering.age) {
@@ -141,6 +155,16 @@ std::optional<std::uint32_t> source_tag_in(Bytes packet, Leg leg, std::size_t pa
   const std::size_t wanted = 2 * pair + (leg == Leg::red ? 0 : 1);
   if (wanted >= sources || packet.size() < wire::kRtpHeaderSize + 4 * sources) return std::nullopt;
   return load_be<std::uint32_t>(&packet[wire::kRtpHeaderSize + 4 * wanted]);
+}
+
+std::uint64_t missing_channels_in(Bytes packet, std::uint64_t before) {
+  for (std::size_t each = 0; !packet.empty() && each < (packet[0] & 0x0fU) / 2; ++each) {
+    const auto pair = load_be<std::uint64_t>(&packet[wire::kRtpHeaderSize + 8 * each]);
+    if (pair >> 18 != kMissingChannels >> 18) continue;
+    const std::uint64_t shift = 16 * low_bits(pair >> 16, 2);
+    return (before & ~(std::uint64_t{0xffff} << shift)) | low_bits(pair, 16) << shift;
+  }
+  return 0;
 }
 
 bool says_adrift(Bytes extension) {

@@ -38,8 +38,9 @@ struct SenderInfo {
   bool is_first = false;         ///< nothing has been sent before it
   std::uint8_t packet_tags = 0;  ///< for each, a pair of zeros follows the source tags, for write_tags() to fill in
   SourceTags tags{};
+  std::uint64_t missing_channels = 0;  ///< a bit for each that has no input
 
-  bool is_plain() const { return elements.empty() && tags.generations + packet_tags == 0; }
+  bool is_plain() const { return elements.empty() && tags.generations + packet_tags == 0 && missing_channels == 0; }
 };
 
 /// The most bytes that write_info() adds. Only a sender whose addresses the show does not fix has sources to list.
@@ -50,6 +51,9 @@ inline constexpr std::size_t kLongestSourceList = 60;
 /// more. Returns where the payload goes.
 MutableBytes write_info(const SenderInfo& info, const Renumbering& renumbering, std::uint64_t packet, std::size_t room,
                         MutableBytes buffer);
+
+/// A packet tells of 16 channels, so the rest are taken from what was known `before`. `packet` is sound RTP, or empty.
+std::uint64_t missing_channels_in(Bytes packet, std::uint64_t before);
 
 std::uint16_t sequence_offset_for(Duration latency);
 

@@ -1,5 +1,6 @@
 #include "media/source_pair.hpp"
 
+#include "media/packetiser.hpp"
 #include "media/patcher.hpp"
 
 namespace corvane::media {
@@ -14,6 +15,10 @@ Route with_source(Route route, const Stream& stream, std::uint16_t first_channel
 
 SampleTime end_of(const Copy& copy, const PatchedRoute& source) {
   return copy.stamp + std::get<AudioFormat>(source.route.stream.format).samples_per_packet;
+}
+
+bool lacks_any(const Route& route, std::uint64_t missing) {
+  return missing != 0 && missing >> route.first_channel << (kMaxChannels - route.channels) != 0;
 }
 
 }  // namespace
@@ -47,6 +52,23 @@ void SourcePair::before_first_plays(const Copy& copy, ShowTime now) {
   failed_.reset();
   alone_ = 0;
   first_until_ = std::max(first_until_, end_of(copy, first));
+  first_lacks_ = missing_channels_in(copy.datagram, first_lacks_);
+  first_lacks_from_ =
+      lacks_any(first.route, first_lacks_) ? std::optional(first_lacks_from_.value_or(copy.stamp)) : std::nullopt;
+}
+
+// The stamp is chosen ahead, and from the packets alone, so that every receiver of the route switches on one sample.
+void SourcePair::weigh_missing_channels(const Copy& copy, ShowTime now) {
+  backup_lacks_ = missing_channels_in(copy.datagram, backup_lacks_);
+  if (lacks_any(backup.route, backup_lacks_) || copy.stamp > backup_heard_until_ + samples_in(kFailOverAfter))
+    backup_is_whole_from_ = copy.stamp;
+  backup_heard_until_ = copy.stamp;
+  if (!first_lacks_from_ || failed_ || is_on_backup()) return;
+  const SampleTime since = std::max(*first_lacks_from_, backup_is_whole_from_);
+  if (copy.stamp < since + samples_in(kFailOverAfter / 2)) return;
+  failed_ = whole_millisecond(std::max({since + samples_in(kFailOverAfter), first_until_, end_of(copy, backup)}));
+  fail_over(now);
+  failed_.reset();
 }
 
 void SourcePair::after_backup_came(const Copy& copy, bool has_played, ShowTime now) {
@@ -58,6 +80,7 @@ void SourcePair::after_backup_came(const Copy& copy, bool has_played, ShowTime n
     if (alone_ - beyond >= samples_in(enough)) failed_ = backup_until_ - beyond;
   }
   if (failed_ && copy.arrived >= time_of(*failed_) + first.latency) fail_over(now);
+  weigh_missing_channels(copy, now);
 }
 
 // The first source stays answerable for the packets whose deadlines have passed, as it may have reported them.

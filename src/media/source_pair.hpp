@@ -42,6 +42,7 @@ class SourcePair {
   void after_backup_came(const Copy& copy, bool has_played, ShowTime now);
 
  private:
+  void weigh_missing_channels(const Copy& copy, ShowTime now);
   void fail_over(ShowTime now);
 
   Shared<SampleTime> backup_from_;
@@ -51,6 +52,11 @@ class SourcePair {
   PacketNumber counted_ = -1;         ///< each part of the route tells of the same packet
   std::int64_t alone_ = 0;            ///< samples that the backup has played since the first last came
   std::optional<SampleTime> failed_;  ///< the stamp at which those were enough
+  std::uint64_t first_lacks_ = 0;     ///< the channels of its stream that have no input
+  std::uint64_t backup_lacks_ = 0;
+  std::optional<SampleTime> first_lacks_from_;  ///< some of the route's channels
+  SampleTime backup_is_whole_from_;
+  SampleTime backup_heard_until_;
 };
 
 }  // namespace corvane::media

@@ -36,6 +36,8 @@ class ProgramInput {
   /// The program will write no more. True once all that it wrote has been captured, or is long overdue.
   bool finish(media::SampleTime now);
 
+  media::SampleTime written_until() const { return {written_until_}; }
+
   /// Whether the program has written anything that could still be sent.
   bool is_fed(media::SampleTime now) const;
 

@@ -80,6 +80,11 @@ bool ProgramConverters::has_source(const media::Stream& stream) const {
   return is_fed;
 }
 
+std::optional<media::SampleTime> ProgramConverters::written_until(const media::Stream& stream) const {
+  const ProgramInput* input = ports_->inputs.find(stream);
+  return input != nullptr ? std::optional(input->written_until()) : std::nullopt;
+}
+
 std::string_view ProgramConverters::source_trouble() const {
   return ports_->inputs.are_all_fed(ports_->count()) ? rest_.source_trouble() : "its program gives it nothing to send";
 }

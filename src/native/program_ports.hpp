@@ -74,6 +74,8 @@ class ProgramConverters final : public platform::Converters {
   bool capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) override;
   bool has_lost_capture() const override { return has_lost_capture_ || rest_.has_lost_capture(); }
   bool has_source(const media::Stream& stream) const override;
+  std::uint64_t missing_channels(const media::Stream& stream) const override { return rest_.missing_channels(stream); }
+  std::optional<media::SampleTime> written_until(const media::Stream& stream) const override;
   std::string_view source_trouble() const override;
   Duration capture_delay(const media::Stream& stream) const override;
   control::SoundSystem sound_system() const override { return rest_.sound_system(); }

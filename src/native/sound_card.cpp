@@ -156,6 +156,16 @@ bool SoundCard::is_awaited(const Feeds& feeds, const media::Stream& stream, medi
   });
 }
 
+std::uint64_t SoundCard::missing_channels(const Feeds& feeds, const media::Stream& stream) const {
+  const auto found = feeds.inputs.find(stream.uid);
+  std::uint64_t missing = 0;
+  for (std::size_t channel = 0; found != feeds.inputs.end() && channel < found->second.size(); ++channel) {
+    const std::size_t input = found->second[channel];
+    if (input < bridge_.inputs() && link_.lacks_input[input]) missing |= std::uint64_t{1} << channel;
+  }
+  return missing;
+}
+
 bool SoundCard::capture(const Feeds& feeds, const media::Stream& stream, media::PacketNumber packet,
                         MutableBytes content) {
   const auto* audio = std::get_if<media::AudioFormat>(&stream.format);

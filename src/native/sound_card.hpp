@@ -51,6 +51,9 @@ class SoundCard {
   /// Also if it lacks all of the stream's inputs. If it has some, those are sent.
   bool capture(const Feeds& feeds, const media::Stream& stream, media::PacketNumber packet, MutableBytes content);
 
+  /// See platform::Converters. Safe in real time.
+  std::uint64_t missing_channels(const Feeds& feeds, const media::Stream& stream) const;
+
   /// What was wrong with its inputs between the last two calls of report(). Empty if nothing was.
   std::string_view input_trouble() const { return input_trouble_; }
 
@@ -141,6 +144,10 @@ class CardConverters final : public platform::Converters {
   }
 
   bool has_lost_capture() const override { return has_lost_capture_; }
+
+  std::uint64_t missing_channels(const media::Stream& stream) const override {
+    return card_ ? card_->missing_channels(feeds_->get(), stream) : 0;
+  }
 
   std::string_view source_trouble() const override { return card_ ? card_->input_trouble() : ""; }
 

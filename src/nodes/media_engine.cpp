@@ -135,6 +135,9 @@ ShowTime MediaEngine::send_due(Running& running, ShowTime now) {
   media::Sender& sender = running.sending.sender;
   if (!converters_.has_source(sender.stream())) return now + kSourceWait;
   const Duration delay = first_try(converters_.capture_delay(sender.stream()));
+  // Only a sound card or a program has a delay.
+  if (delay > 0ns)
+    sender.note_source(converters_.missing_channels(sender.stream()), converters_.written_until(sender.stream()));
   const auto next_due = [&] {
     if (running.progress && !sender.info().is_first) {
       const media::PacketNumber next = running.progress->next.get();  // read first, so that no skip before it is missed

@@ -53,7 +53,7 @@ void StandbyEngine::send_overdue(const Stream& stream, ShowTime now) {
   if (!platform_.converters().has_source(sender.stream())) return;
   media::Renumbering renumbering = player_.clock().renumbering();
   renumbering.was_at_start = false;
-  if (const media::PacketNumber in_time = sender.first_in_time(now); in_time > packet) {
+  if (const media::PacketNumber in_time = sender.first_in_time(packet, now); in_time > packet) {
     if (const auto first = sender.goes_first(packet, in_time, now)) stream.sending.send(*first, renumbering, platform_);
     packet = in_time;
     stream.progress->skipped_until.raise_to(packet);

@@ -28,6 +28,15 @@ class Converters {
   /// False while the stream has no source to capture from. Nothing is sent then, so that its receivers report the gap.
   virtual bool has_source(const media::Stream& /*stream*/) const { return true; }
 
+  /// A bit for each channel of the stream whose input is missing, and which is sent as silence.
+  virtual std::uint64_t missing_channels(const media::Stream& /*stream*/) const { return 0; }
+
+  /// The end of what a program has written of the stream. Nothing for any other source.
+  virtual std::optional<media::SampleTime> written_until(const media::Stream& /*stream*/) const { return std::nullopt; }
+
+  /// The outputs that have lost a sound card, but still sound on another. For control.
+  virtual std::vector<media::OutputId> outputs_short_of_a_card() const { return {}; }
+
   /// For people: why some stream has no source. Empty if none is known to be at fault.
   virtual std::string_view source_trouble() const { return {}; }
 

@@ -9,7 +9,6 @@ from namespaces import open_hall
 from pace import at_paces
 from product import CORVANE, as_file
 from sound import RATE, read_so_far, write_noise
-from test_successor_clients import StillOpen
 
 SHOW = """
 latency = "100ms"
@@ -167,7 +166,6 @@ def test_a_stream_whose_inputs_the_card_lacks_is_not_sent_and_its_sender_is_name
     box.await_that(lambda: "source cannot be read by box" in (status := ask("status")) and "1 failing" in status)
 
 
-@pytest.mark.xfail(reason="an open bug", strict=True, raises=StillOpen)
 @at_paces("deadlines")
 def test_a_backup_takes_over_from_a_stream_that_lacks_one_of_its_inputs(hall, monkeypatch):
     plug_in(hall.folder, monkeypatch, microphone="only capture")
@@ -178,8 +176,7 @@ def test_a_backup_takes_over_from_a_stream_that_lacks_one_of_its_inputs(hall, mo
     box = hall.add_machine("box", 5).start_node("device", show, "--card", "microphone", "--period", 256, "--word-clock")
     box.await_line("the sound card takes only 2 inputs")
     box.await_that(lambda: read_so_far(hall.folder / "recorder.wav")[:, 0].any(axis=1).sum() > 3 * RATE)
-    if not read_so_far(hall.folder / "recorder.wav")[-RATE // 2 :, 3].any():
-        raise StillOpen("output 4 is silent")
+    assert read_so_far(hall.folder / "recorder.wav")[-RATE // 2 :, 3].any()
 
 
 def test_a_tone_ends_when_its_box_gives_its_place_to_a_spare(hall, monkeypatch):

@@ -96,6 +96,7 @@ class Amplifier final : media::ReceiverActions {
   std::array<Network, 2> networks{lacking({}, {}), lacking({}, {})};
   std::uint64_t allocations = 0;
   bool has_all_outputs = true;
+  std::array<media::SenderInfo, 2> said{};
 
  private:
   struct Lane final : QuietPlatform {
@@ -122,7 +123,7 @@ class Amplifier final : media::ReceiverActions {
         const auto transit = networks[stream.id](media::time_of(cadence.stamp(packet)) - media::time_of(kStart));
         if (!transit || (cadence.send_time(packet) + *transit).ns != at.ns) continue;
         std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer{};
-        const auto blank = media::Packetiser(stream).begin(packet, buffer);
+        const auto blank = media::Packetiser(stream).begin(packet, buffer, {}, said[stream.id]);
         for (std::int64_t n = 0; 3 * n < std::ssize(blank.content); ++n)
           store_be<std::int32_t, 3>(&blank.content[3 * n], level_of(stream.id, cadence.stamp(packet) + n));
         task.on_datagram(Leg::red, {{stream.flows.red.source}, stream.flows.red.group, 0, blank.packet}, at);
@@ -212,6 +213,28 @@ TEST(ABackupSource, IsSelectedThoughTheCardLacksSomeOfTheRoutesOutputs) {
     amplifier.run_until(100ms);
     EXPECT_EQ(amplifier.route.is_on_backup(), until == 30ms);
   }
+}
+
+TEST(ABackupSource, IsSelectedIfTheFirstLacksAnInputOfTheRouteAndTheBackupDoesNot) {
+  constexpr std::uint64_t kOthers = ~std::uint64_t{1};
+  using Case = std::tuple<std::uint64_t, std::uint64_t, std::string>;
+  for (const auto& [first, backup, heard] :
+       {Case{1, kOthers, "a34 b66"}, Case{kOthers, 0, "a100"}, Case{1, 1, "a100"}}) {
+    Amplifier amplifier;
+    amplifier.run_until(12500us);
+    amplifier.said[0].missing_channels = first;
+    amplifier.said[1].missing_channels = backup;
+    EXPECT_EQ(amplifier.play(100ms), heard);
+    EXPECT_EQ(amplifier.route.is_on_backup(), heard != "a100");
+    EXPECT_EQ(amplifier.allocations, 0u);
+  }
+}
+
+TEST(ABackupSource, ThatIsAwayLeavesTheChannelsThatTheFirstStillHasPlaying) {
+  Amplifier amplifier;
+  amplifier.networks[1] = lacking(-1s, 50ms);
+  amplifier.said[0].missing_channels = 1;
+  EXPECT_EQ(amplifier.play(100ms), "a70 b30");
 }
 
 TEST(ABackupSource, IsNotSelectedForAStallThatTheLatencyCovers) {
