@@ -19,8 +19,7 @@ Model-labelled. Each row of the first table claims that no build can mend someth
 
 | Bug | What it needs |
 |---|---|
-| A backup does not take over from a stream that lacks some card inputs | Packets must say which channels are missing. A header extension would silence PipeWire on the channels that work, and a full packet has no room for one. |
-| A rack whose senders missed a change of latency too echoes, though it hears its neighbours (KB20) | To tell a neighbour of this history from one of a fork. Following any neighbour was [tried and undone](bugs/bug-missed-latency-echoes-for-ever.md). |
+| A rack whose senders missed a change of latency too echoes, though it hears its neighbours (KB20) | Mended, unless those neighbours have restarted: a box would have to keep its versions on its disk. Following any neighbour was [tried and undone](bugs/bug-missed-latency-echoes-for-ever.md). |
 | Two boxes that claim one node both run with no controller (KB31) | The boxes would have to hear each other. Across a cut they cannot. |
 | A foreign stream loses 100 ms if only its sequence number jumps, or if blue first appears as red dies | Both waits keep out a replay or a second sender, and the gap is reported. Shorter waits would let those in after a shorter outage. |
 | A route's first 107 ms, and incidents beyond 512 (KB40); gaps at 600 installed devices (KB41) | Not tried. |
