@@ -97,7 +97,8 @@ class KeyStore {
   virtual bool is_saved() { return true; }
 
   /// Reads a controller's key file again. Returns what is wrong with the file, for people, or an empty string.
-  virtual std::string reload() { return {}; }
+  /// `used` is the latest generation of ring() with which a box has been heard since the last call.
+  virtual std::string reload(Generation /*used*/) { return {}; }
 
  private:
   Keyring ring_;

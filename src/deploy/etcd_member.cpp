@@ -13,6 +13,7 @@ constexpr char kHead[] = R"(#!/bin/sh
 set -eu
 name={} host={} port={} peer_port={}
 members={}
+peers='{}'
 )";
 
 constexpr char kBody[] = R"sh(own=$(getent ahostsv4 "$host" | sed -n '/^127/d; s/ .*//p; q')
@@ -25,17 +26,10 @@ esac
 files=${CREDENTIALS_DIRECTORY:-$(dirname "$0")}
 authority=$files/authority.crt certificate=$files/machine.crt key=$files/machine.key
 
-# The members keep each other's addresses in their data. So a member whose data is from before TLS meets its peers in
-# plain HTTP until most of them have saved its new address, and then starts again.
-has_saved() { grep -qsaF "\"peerURLs\":[\"$1://$host:$peer_port\"]" "$STATE_DIRECTORY/member/snap/db"; }
-ask() {
-  curl -q -fs -m 10 --noproxy '*' --connect-to "::$own:" --cacert "$authority" --cert "$certificate" --key "$key" \
-    -d "$2" "https://$host:$port/v3/$1"
-}
-ask_for_tls() {
-  id=$(ask maintenance/status '{}' | sed -n 's/.*"member_id": *"\([0-9]*\)".*/\1/p')
-  [ "$id" ] && ask cluster/member/update "{\"ID\":\"$id\",\"peerURLs\":[\"https://$host:$peer_port\"]}" >/dev/null
-}
+request() { curl -q -fs --http1.1 --connect-timeout 1 -m 10 --noproxy '*' --cacert "$authority" --cert "$certificate" --key "$key" "$@"; }
+ask() { request -d "$3" "https://$1:$port/v3/$2"; } # HOST METHOD BODY
+ask_own() { request --connect-to "::$own:" -d "$2" "https://$host:$port/v3/$1"; }
+
 become_member() {
   scheme=$1
   shift
@@ -49,8 +43,71 @@ become_member() {
     --initial-cluster "$members" "$@"
 }
 
+need_curl() { command -v curl >/dev/null || { echo "install curl, which this member needs to ask the others" >&2; exit 1; }; }
+
+# A scratch etcd answers /health on the peer port, which no member does.
+announce_empty_disk() {
+  rm -rf "$STATE_DIRECTORY/scratch"
+  exec env -i "$(command -v etcd)" --data-dir "$STATE_DIRECTORY/scratch" --heartbeat-interval 20 --election-timeout 100 \
+    --listen-client-urls "https://$own:$peer_port" --advertise-client-urls "https://$host:$peer_port" \
+    --client-cert-auth --trusted-ca-file "$authority" --cert-file "$certificate" --key-file "$key" \
+    --listen-peer-urls https://127.0.0.1:0 --logger zap --log-level fatal \
+    --peer-client-cert-auth --peer-trusted-ca-file "$authority" --peer-cert-file "$certificate" --peer-key-file "$key"
+}
+# The peer port answers this with no quorum too.
+members_at() { request "https://$1:$peer_port/members" | tr -d ' ' | tr '{' '\n' | grep peerURLs; }
+own_entry_at() { members_at "$1" | grep -F "//$host:$peer_port\""; }
+
+# A member has a name from the founding or from its first start, and client addresses from its first start.
+is_new_to() { own_entry_at "$1" | grep '"name"' | grep -qv clientURLs; }
+is_new_to_all() {
+  for peer in $peers; do
+    request "https://$peer:$peer_port/health" >/dev/null || is_new_to "$peer" || return 1
+  done
+}
+
+# Only a quorum can change the members, and the new one has an id that has cast no vote.
+join_through() {
+  if id=$(own_entry_at "$1" | grep clientURLs | grep -o '"id":[0-9]*'); then
+    ask "$1" cluster/member/remove "{\"ID\":\"${id#*:}\"}" >/dev/null || return 1
+  fi
+  ask "$1" cluster/member/add "{\"peerURLs\":[\"https://$host:$peer_port\"]}" >/dev/null
+  listed=$(members_at "$1") && echo "$listed" | grep -F "//$host:$peer_port\"" | grep -qv '"name"' || return 1
+  members=$(echo "$listed" | sed 's/.*"id":\([0-9]*\).*"peerURLs":\["\([^"]*\)".*/\1=\2/' |
+    sed "\\|//$host:|s/^[0-9]*/$name/" | paste -sd,)
+  export ETCD_INITIAL_CLUSTER_STATE=existing
+}
+may_start() {
+  is_new_to_all && return
+  for peer in $peers; do
+    if is_new_to "$peer"; then request "https://$peer:$port/health" >/dev/null; else join_through "$peer"; fi && return
+  done
+}
+
+# An empty member that voted under its old id could elect one that lacks what was acknowledged.
+if [ ! -d "$STATE_DIRECTORY/member/wal" ]; then
+  need_curl
+  echo "this member has no data, so it waits for the other two" >&2
+  announce_empty_disk &
+  trap 'kill $!; wait; exit' INT TERM HUP
+  until may_start; do
+    sleep 0.25
+    kill -0 $!
+  done
+  kill -9 $!
+  wait
+  rm -rf "$STATE_DIRECTORY/scratch"
+fi
+
+# The members keep each other's addresses in their data. So a member whose data is from before TLS meets its peers in
+# plain HTTP until most of them have saved its new address, and then starts again.
+has_saved() { grep -qsaF "\"peerURLs\":[\"$1://$host:$peer_port\"]" "$STATE_DIRECTORY/member/snap/db"; }
+ask_for_tls() {
+  id=$(ask_own maintenance/status '{}' | sed -n 's/.*"member_id": *"\([0-9]*\)".*/\1/p')
+  [ "$id" ] && ask_own cluster/member/update "{\"ID\":\"$id\",\"peerURLs\":[\"https://$host:$peer_port\"]}" >/dev/null
+}
 if has_saved http && ! has_saved https; then
-  command -v curl >/dev/null || { echo "install curl, which this member needs once to change to TLS" >&2; exit 1; }
+  need_curl
   echo "this member's peer port is open to anyone until a second member runs" >&2
   become_member http "$@" &
   trap 'kill $!; wait; exit' INT TERM HUP
@@ -67,10 +124,14 @@ become_member https "$@"
 }  // namespace
 
 std::string etcd_script(std::span<const show::Machine> members, const show::Machine& self) {
+  std::vector<std::string> urls;
   std::vector<std::string> peers;
-  for (const show::Machine& member : members)
-    peers.push_back(fmt::format("{}=https://{}:{}", member.name, member.host, kPeerPort));
-  return fmt::format(kHead, self.name, self.host, kClientPort, kPeerPort, fmt::join(peers, ",")) + kBody;
+  for (const show::Machine& member : members) {
+    urls.push_back(fmt::format("{}=https://{}:{}", member.name, member.host, kPeerPort));
+    if (member.name != self.name) peers.push_back(member.host);
+  }
+  return fmt::format(kHead, self.name, self.host, kClientPort, kPeerPort, fmt::join(urls, ","), fmt::join(peers, " ")) +
+         kBody;
 }
 
 std::string etcd_url(std::span<const show::Machine> members) {

@@ -1,5 +1,8 @@
 #include "deploy/overlay.hpp"
 
+#include <fmt/format.h>
+
+#include "control/keyring.hpp"
 #include "os/bridge_port.hpp"
 #include "wire/address_text.hpp"
 
@@ -53,11 +56,11 @@ trunk() { # LEG ID HOST PORT
   plug "$1" "trunk$2"
 }
 
-cable() { # LEG NUMBER INTERFACE ADDRESS [-n NAMESPACE]
-  leg=$1 port=$1$2 interface=$3 address=$4
-  shift 4
+cable() { # LEG NUMBER INTERFACE ADDRESS MAC [-n NAMESPACE]
+  leg=$1 port=$1$2 interface=$3 address=$4 mac=$5
+  shift 5
   ip "$@" -batch - <<END
-link add name $interface type veth peer name $port netns $switches
+link add name $interface address $mac type veth peer name $port netns $switches
 address add $address/16 dev $interface
 link set dev $interface up
 END
@@ -76,6 +79,12 @@ space $switches
 /// From the range that RFC 2544 keeps for tests, so that it meets no address of the machines' own.
 std::string address_of(std::uint32_t number, Leg leg) {
   return wire::dotted({wire::Ipv4::of(198, leg == Leg::red ? 18 : 19, 0, 1).bits + number});
+}
+
+/// A voter is known by its hardware addresses, so they must be the same at each start.
+std::string mac_of(const show::Machine& machine, const show::Node& node, Leg leg) {
+  const control::Key digest = control::derive_key({}, fmt::format("{} {} {}", machine.name, node.name, name(leg)));
+  return fmt::format("02:{:02x}", fmt::join(std::span(digest).first(5), ":"));
 }
 
 /// The numbers below this are the bridges'.
@@ -125,9 +134,9 @@ std::string network_script(const show::Show& show, const show::Machines& machine
     if (space) script += fmt::format("space {}\n", *space);
     for (const Leg leg : kLegs) {
       const wire::Ipv4 fixed = node.addresses[leg];
-      script += fmt::format("cable {} {} {} {}{}\n", name(leg), id, interface_of(node, leg),
+      script += fmt::format("cable {} {} {} {} {}{}\n", name(leg), id, interface_of(node, leg),
                             fixed == wire::Ipv4{} ? address_of(kFirstNode + id, leg) : wire::dotted(fixed),
-                            space ? " -n " + *space : "");
+                            mac_of(machines.list[machine], node, leg), space ? " -n " + *space : "");
     }
   }
   return script;

@@ -156,10 +156,10 @@ Result<Placement> place(const show::Show& show, const show::Machines& machines, 
   Placer placer(show, machines);
   placer.pin([](const std::string& node, const show::Machine& it) { return show::matches_any(it.holds, node); });
   placer.pin([](const std::string& node, const show::Machine& it) { return it.name == node; });
+  placer.pin([&](const std::string& node, const show::Machine& it) {
+    return earlier.contains(node) && earlier.at(node) == it.name;
+  });
   if (needs_overlays(machines)) {
-    placer.pin([&](const std::string& node, const show::Machine& it) {
-      return earlier.contains(node) && earlier.at(node) == it.name;
-    });
     placer.spread_the_vital();
     placer.fill();
   }

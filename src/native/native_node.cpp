@@ -64,7 +64,8 @@ std::unique_ptr<platform::Disk> mount_link_disk(const Options& options) {
 
 std::unique_ptr<control::KeyStore> mount_show_keys(const Options& options, const control::Keyring& keys) {
   if (options.key_file.empty()) return std::make_unique<control::KeyStore>();
-  return os::watch_key_file(options.key_file, keys);
+  const char* state = std::getenv("STATE_DIRECTORY");
+  return os::watch_key_file(options.key_file, keys, state ? std::filesystem::path(state) / "used.key" : "");
 }
 
 std::unique_ptr<control::KeyStore> mount_keys(const Options& options) {

@@ -71,21 +71,82 @@ Result<> parse_line(std::vector<std::string_view> words, Keyring& ring) {
   return {};
 }
 
+Result<Keyring> read_keys(const fs::path& file) {
+  std::ifstream text(file);
+  if (!text) return refused("read " + file.string());
+  std::ostringstream whole;
+  whole << text.rdbuf();
+  return parse_keys(whole.str(), file);
+}
+
+/// The first generation that has another key in each ring.
+std::optional<control::Generation> conflict_between(const Keyring& one, const Keyring& other) {
+  for (const KeyGeneration& each : one.generations) {
+    if (const KeyGeneration* namesake = other.find(each.number); namesake && namesake->secret != each.secret)
+      return each.number;
+  }
+  return std::nullopt;
+}
+
+bool is_same_plant(const Keyring& one, const Keyring& other) {
+  const auto is_shared = [&](const KeyGeneration& it) {
+    return std::ranges::count(other.generations, it.secret, &KeyGeneration::secret) > 0;
+  };
+  return one.plant_id == other.plant_id && (one.plant_id != 0 || std::ranges::any_of(one.generations, is_shared));
+}
+
+/// Whether `ring` is what `key change` or `key retire` has made of `earlier`.
+bool follows(const Keyring& ring, const Keyring& earlier) {
+  const auto progress = [](const Keyring& it) {
+    return std::tuple(it.newest().number, it.oldest().number,
+                      std::ranges::count(it.generations, true, &KeyGeneration::retired));
+  };
+  return is_same_plant(ring, earlier) && !conflict_between(ring, earlier) && progress(ring) > progress(earlier);
+}
+
 class WatchedKeys final : public control::KeyStore {
  public:
-  WatchedKeys(fs::path file, Keyring read) : KeyStore(read), file_(std::move(file)), last_read_(std::move(read)) {}
+  WatchedKeys(fs::path file, Keyring read, fs::path copy)
+      : KeyStore(std::move(read)), file_(std::move(file)), copy_(std::move(copy)) {
+    if (Result<Keyring> copied = read_keys(copy_)) used_ = std::move(*copied);
+    follow(ring());
+  }
 
-  std::string reload() override {
-    Result<Keyring> read = read_key_file(file_);
+  std::string reload(control::Generation used) override {
+    copy_up_to(used);
+    const Result<Keyring> read = read_key_file(file_);
     if (!read) return read.error().message;
     if (!read->box.empty()) return file_.string() + " now holds the keys of one box, and not the show's";
-    if (std::exchange(last_read_, *read) != *read) replace(std::move(*read));
+    follow(*read);
+    if (const auto conflict = conflict_with(*read)) {
+      return fmt::format("{} has another generation {} than the boxes, whose keys are in {}", file_.string(), *conflict,
+                         copy_.string());
+    }
     return {};
   }
 
  private:
+  std::optional<control::Generation> conflict_with(const Keyring& read) const {
+    return used_ && is_same_plant(*used_, read) ? conflict_between(*used_, read) : std::nullopt;
+  }
+
+  void follow(const Keyring& read) {
+    const Keyring& latest = used_ && (follows(*used_, read) || conflict_with(read)) ? *used_ : read;
+    if (latest != ring()) replace(latest);
+  }
+
+  /// A generation that no box has may still be taken back. A failed write is tried again at the next call.
+  void copy_up_to(control::Generation used) {
+    if (copy_.empty() || !ring().find(used)) return;
+    Keyring next = ring();
+    std::erase_if(next.generations, [&](const KeyGeneration& it) { return it.number > used; });
+    if (used_ && is_same_plant(*used_, next) && !follows(next, *used_)) return;
+    if (write_secret_file(copy_, text_of(next))) used_ = std::move(next);
+  }
+
   fs::path file_;
-  Keyring last_read_;
+  fs::path copy_;
+  std::optional<Keyring> used_;  ///< what `copy_` holds
 };
 
 class SavedKeys final : public control::KeyStore {
@@ -145,14 +206,6 @@ class SavedKeys final : public control::KeyStore {
   std::optional<std::uint32_t> saving_;
 };
 
-Result<Keyring> read_keys(const fs::path& file) {
-  std::ifstream text(file);
-  if (!text) return refused("read " + file.string());
-  std::ostringstream whole;
-  whole << text.rdbuf();
-  return parse_keys(whole.str(), file);
-}
-
 fs::path changed_copy_of(const fs::path& file) { return file.string() + ".changed"; }
 
 }  // namespace
@@ -160,9 +213,7 @@ fs::path changed_copy_of(const fs::path& file) { return file.string() + ".change
 Result<Keyring> read_key_file(const fs::path& file) {
   return read_keys(file).map([&](const Keyring& own) {
     const Result<Keyring> changed = read_keys(changed_copy_of(file));
-    const bool is_later =
-        changed && changed->plant_id == own.plant_id && changed->newest().number > own.newest().number;
-    return is_later ? *changed : own;
+    return changed && follows(*changed, own) ? *changed : own;
   });
 }
 
@@ -235,8 +286,8 @@ Key random_key() {
   return key;
 }
 
-std::unique_ptr<control::KeyStore> watch_key_file(fs::path file, Keyring read) {
-  return std::make_unique<WatchedKeys>(std::move(file), std::move(read));
+std::unique_ptr<control::KeyStore> watch_key_file(fs::path file, Keyring read, fs::path copy) {
+  return std::make_unique<WatchedKeys>(std::move(file), std::move(read), std::move(copy));
 }
 
 std::unique_ptr<control::KeyStore> keep_box_keys(const std::optional<fs::path>& file, const Keyring& given,

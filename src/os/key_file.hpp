@@ -28,7 +28,9 @@ Result<> write_key_file(const std::filesystem::path& file, const control::Keyrin
 control::Key random_key();
 
 /// A controller's keys, which follow `file` as it is edited. A file that has gone bad leaves them as they were.
-std::unique_ptr<control::KeyStore> watch_key_file(std::filesystem::path file, control::Keyring read);
+/// Those that boxes have used are also kept in `copy`, which outranks an earlier file of the same plant.
+std::unique_ptr<control::KeyStore> watch_key_file(std::filesystem::path file, control::Keyring read,
+                                                  std::filesystem::path copy = {});
 
 /// A box's keys. Those that controllers send it are kept in `file`, encrypted with the keys that it was `given`, so
 /// giving it another key file discards them. Without a file they last until the node stops.

@@ -115,3 +115,9 @@ def etcd_ports_open_to(machine, *options):
 
 def certificate_in(folder):
     return "--cert", folder / "machine.crt", "--key", folder / "machine.key"
+
+
+def await_members(*servers):
+    certificate = certificate_in(servers[0].hall.folder / "out/a/etc/corvane")
+    urls = [f"https://10.9.0.{'abc'.index(each.name) + 1}:8479/health" for each in servers]
+    CONTENT.wait_for(lambda: all(status_of(servers[0], url, "-km", 2, *certificate) == 200 for url in urls), 30, servers[-1].services[0].log.read_text)

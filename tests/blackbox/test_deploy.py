@@ -6,7 +6,7 @@ import subprocess
 import tomllib
 
 import pytest
-from deployment import MACHINES, SHOW, deploy, deployed, servers_in
+from deployment import MACHINES, SHOW, await_members, deploy, deployed, servers_in
 from namespaces import open_hall
 from pace import CONTENT
 from product import CORVANE, REPOSITORY, as_file
@@ -29,6 +29,7 @@ def test_a_deployed_plant_plays_and_takes_a_patch_over_its_overlays_after_losing
         differences = CONTENT.wait_for(lambda: '"changes"' in (said := d.run(*compare).stdout) and said, 30, lambda: d.run(*compare))
         assert json.loads(differences)["changes"] == [], "an apply of the same file must leave the senders their WAV files"
 
+        await_members(a, b, c)
         hall.ip("link delete to-a")
         a.power_off()
         patch = (CORVANE, "route", "add", "music", "amp-2", "--emergency", "--controller", index["controllers"][1], "--token", token)
@@ -109,6 +110,13 @@ def test_a_new_node_never_gets_the_box_of_the_node_that_had_its_name(tmp_path):
     for _ in range(2):
         deployed(tmp_path, with_amplifiers(tmp_path, 'name = "fill", box = "hired"', renamed), racks)
         assert (settings_on(tmp_path, "rack-0"), settings_on(tmp_path, "rack-1")["name"]) == (first, "hired")
+
+
+def test_a_renamed_node_stays_on_the_rack_that_has_its_former_name(tmp_path):
+    racks = racks_for().replace("{gm,", "{fill,gm,")
+    for names in 'name = "fill"', 'name = "side", was = "fill"', 'name = "side"':
+        deployed(tmp_path, with_amplifiers(tmp_path, names), racks)
+        assert settings_on(tmp_path, "fill")["name"] == "fill"
 
 
 def test_two_nodes_that_swap_names_keep_their_boxes(tmp_path):

@@ -1,4 +1,4 @@
-// What a box keeps of its keys from one life to the next.
+// What a node keeps of its keys from one life to the next.
 #include "os/key_file.hpp"
 
 #include <gtest/gtest.h>
@@ -26,6 +26,69 @@ TEST(BoxKeys, ARetirementIsKeptUntilTheBoxIsGivenAnotherKeyFile) {
   }
   EXPECT_EQ(keep_box_keys(disk, file_with(1))->retired_before(), 2);
   EXPECT_EQ(keep_box_keys(disk, file_with(3))->retired_before(), 0);
+}
+
+class DeployedKeys : public testing::Test {
+ protected:
+  using Generations = std::vector<control::KeyGeneration>;
+
+  void copy_in(const Generations& generations, std::uint32_t plant = 7) const {
+    ASSERT_TRUE(write_secret_file(file, text_of({"", generations, plant})));
+  }
+  auto start() const { return watch_key_file(file, read_key_file(file).value(), folder.path() / "used.key"); }
+
+  const evidence::Scratch folder;
+  const std::filesystem::path file = folder.path() / "show.key";
+  const control::KeyGeneration first = control::KeyGeneration::of_show(1, random_key());
+  const control::KeyGeneration retired{1, first.secret, first.plant, true};
+  const control::KeyGeneration second = control::KeyGeneration::of_show(2, random_key());
+  const control::KeyGeneration other_second = control::KeyGeneration::of_show(2, random_key());
+  const std::vector<Generations> steps{{first}, {first, second}, {retired, second}, {second}};
+};
+
+TEST_F(DeployedKeys, NoEarlierFileUndoesAChangeWhereItWasMade) {
+  create_directory(folder.path() / "nodes");
+  for (std::size_t step = 1; step < steps.size(); ++step) {
+    ASSERT_TRUE(write_key_file(file, {"", steps[step], 7}));
+    for (const Generations& earlier : std::span(steps).first(step)) {
+      copy_in(earlier);
+      EXPECT_EQ(read_key_file(file)->generations, steps[step]);
+    }
+  }
+}
+
+TEST_F(DeployedKeys, NoEarlierFileUndoesAChangeThatWasCopiedIn) {
+  for (std::size_t step = 1; step < steps.size(); ++step) {
+    copy_in(steps[step]);
+    const auto running = start();
+    for (const Generations& earlier : std::span(steps).first(step)) {
+      copy_in(earlier);
+      EXPECT_EQ(running->reload(2), "");
+      EXPECT_EQ(running->ring().generations, steps[step]);
+      EXPECT_EQ(start()->ring().generations, steps[step]);
+    }
+  }
+}
+
+TEST_F(DeployedKeys, AGenerationCanBeReplacedOnlyUntilABoxHasUsedIt) {
+  copy_in({first, other_second});
+  const auto running = start();
+  copy_in({first, second});
+  EXPECT_EQ(running->reload(1), "");
+  copy_in({first, other_second});
+  EXPECT_NE(running->reload(2).find("another generation 2"), std::string::npos);
+  EXPECT_EQ(running->ring().newest(), second);
+  EXPECT_EQ(start()->ring().newest(), second);
+}
+
+TEST_F(DeployedKeys, AWhollyNewFileReplacesThem) {
+  const Generations fresh{control::KeyGeneration::of_show(1, random_key())};
+  for (const auto& [before, after] : {std::pair(7, 9), std::pair(0, 0)}) {
+    copy_in({second}, before);
+    start()->reload(2);
+    copy_in(fresh, after);
+    EXPECT_EQ(start()->ring().generations, fresh);
+  }
 }
 
 }  // namespace

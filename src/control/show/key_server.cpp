@@ -63,6 +63,7 @@ KeyServer::Standing KeyServer::hear(Leg leg, const ControlTransport::Delivery& d
   peer.signer = delivery.signer;
   peer.leg = leg;
   peer.heard = now;
+  if (!peer.member.is_controller()) heard_in_use_ = std::max(heard_in_use_, peer.signer.generation);
   const StatusReport* bulletin = delivery.message ? std::get_if<StatusReport>(&*delivery.message) : nullptr;
   const Status* status = delivery.message ? std::get_if<Status>(&*delivery.message) : nullptr;
   if (status) peer.life = status->device;
@@ -141,7 +142,7 @@ Generation KeyServer::common_to_controllers(LocalTime now) const {
 void KeyServer::run(LocalTime now) {
   if (now < review_at_) return;
   review_at_ = now + kReviewInterval;
-  trouble_ = keys_.reload();
+  trouble_ = keys_.reload(std::exchange(heard_in_use_, 0));
   if (keys_.ring().find(in_use_)) return;
   in_use_ = keys_.ring().oldest().number;
   oldest_accepted_ = 0;

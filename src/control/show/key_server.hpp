@@ -94,6 +94,7 @@ class KeyServer {
   std::map<Uid, Peer> peers_;
   Generation in_use_;
   Generation oldest_accepted_ = 0;
+  Generation heard_in_use_ = 0;  ///< the latest that a box has signed with since the last review
   bool serving_ = false;
   bool has_retired_ = false;
   LocalTime started_;

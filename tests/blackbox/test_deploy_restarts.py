@@ -1,0 +1,87 @@
+"""Deployed machines that come back, some with less than they had."""
+
+import json
+import shutil
+
+import pytest
+from deployment import MACHINES, SHOW, await_members, certificate_in, deployed, servers_in, status_of
+from namespaces import open_hall
+from pace import CONTENT
+from product import CORVANE, as_file
+from sound import write_noise
+from test_deploy_upgrade import await_success
+
+
+def logged(server):
+    return {entry["id"] for entry in json.loads(await_success(server, "log", "--json"))["entries"]}
+
+
+def replace_disk(server):
+    server.power_off()
+    shutil.rmtree(server.hall.folder / f"etcd-{server.name}")
+    server.install()
+
+
+@pytest.fixture
+def servers(tmp_path):
+    write_noise(tmp_path / "music.wav")
+    index = deployed(tmp_path, as_file(SHOW, tmp_path / "show.toml"), MACHINES)
+    with open_hall(tmp_path, own_mounts=True) as hall:
+        installed = [server.install() for server in servers_in(hall, index)]
+        await_members(*installed[:3])
+        yield installed
+
+
+def test_an_empty_member_of_etcd_makes_no_quorum_with_a_stale_one(servers, tmp_path):
+    a, b, c, d = servers
+    c.services[0].process.kill()
+    CONTENT.wait_for(lambda: not c.must("ss", "-Hltn"), 30)
+    await_success(d, "output", "mute", "amp-2", "--id", "last-night")
+    for server in a, b, c:
+        server.power_off()
+    replace_disk(b)
+    certificate = certificate_in(tmp_path / "out/a/etc/corvane")
+    CONTENT.wait_for(lambda: status_of(d, "https://10.9.0.2:8478/version", "--http1.1", "-km", 2, *certificate) == 200, 30)
+    c.install()
+    CONTENT.wait_for(lambda: status_of(d, "https://10.9.0.3:8478/version", "--http1.1", "-km", 2, *certificate) == 200, 30)
+    assert not (tmp_path / "etcd-b/member").exists()
+    a.install()
+    await_members(a, c, b)
+    a.power_off()
+    assert "last-night" in logged(d)
+
+
+def test_two_empty_members_of_etcd_join_the_third_as_the_manual_says(servers):
+    a, b, c, d = servers
+    await_success(d, "output", "mute", "amp-2", "--id", "last-night")
+    await_members(a)
+    for server in a, c:
+        server.power_off()
+    for server in b, c:
+        replace_disk(server)
+    a.start("env", f"STATE_DIRECTORY={a.hall.folder / 'etcd-a'}", "ETCD_FORCE_NEW_CLUSTER=true", a.etc / "etcd")
+    await_members(a, b, c)
+    assert "last-night" in logged(d)
+
+
+def test_a_nodes_hardware_addresses_outlast_a_restart_of_its_overlays(servers):
+    def addresses(server):
+        server.must(server.etc / "network", "up")
+        listed = (server.must("nsenter", f"--net=/run/netns/{node['namespace']}", "ip", "-j", "link", "show", "type", "veth") for node in server.nodes)
+        return [link["address"] for links in listed for link in json.loads(links)]
+
+    first = addresses(servers[2])
+    assert addresses(servers[2]) == first and len(set(first)) == 6
+
+
+def test_a_standby_keeps_a_changed_key_when_its_folder_is_copied_again(servers, tmp_path):
+    a, b, _, d = servers
+    a.must(CORVANE, "key", "change", a.etc / "show.key")
+    a.must("cp", "-p", a.etc / "show.key", tmp_path / "new.key")
+    b.must("cp", "-p", tmp_path / "new.key", b.etc / "show.key")
+    CONTENT.wait_for(lambda: await_success(d, "key", "status") == "Generation 2 is in use.\nEvery node is up to date.\n", 30)
+    CONTENT.wait_for(lambda: any("show 2" in file.read_text() for file in tmp_path.glob("control-2/used.key")), 30)
+    for server in a, b:
+        server.power_off()
+    b.install()
+    await_success(d, "output", "mute", "amp-2")
