@@ -18,14 +18,13 @@ std::uint32_t pixel_of(const std::uint8_t* group, bool second) {
   return byte(second ? 2 : 22) << 16 | byte(32) << 8 | byte(12);
 }
 
-// Each packet begins on another frame, so that no tone is always read at its zeros.
-void listen(PacketNumber packet, Bytes content, std::size_t channels, std::size_t first_channel, std::size_t stride,
+void listen(Bytes content, std::size_t channels, std::size_t first_channel,
             std::span<std::atomic<std::uint16_t>> peaks) {
   const std::size_t frame_bytes = channels * kSampleBytes;
-  std::size_t first = static_cast<std::size_t>(packet) % stride * frame_bytes + first_channel * kSampleBytes;
+  std::size_t first = first_channel * kSampleBytes;
   for (auto& peak : peaks) {
     int most = 0;
-    for (std::size_t at = first; at < content.size(); at += stride * frame_bytes)
+    for (std::size_t at = first; at < content.size(); at += frame_bytes)
       most = std::max(most, std::abs(static_cast<std::int16_t>(load_be<std::uint16_t>(&content[at]))));
     if (most > peak.load(kRelaxed)) peak.store(static_cast<std::uint16_t>(most), kRelaxed);
     first += kSampleBytes;
@@ -50,9 +49,9 @@ Meter::Meter(const Route& route) : output_(route.output) {
   pixels_ = decltype(pixels_)(std::size_t{width_} * height_);
 }
 
-void Meter::measure(const Block& block, std::size_t stride) {
+void Meter::measure(const Block& block) {
   if (const auto* audio = std::get_if<AudioFormat>(&block.route.stream.format)) {
-    listen(block.packet, block.content, audio->channels, block.route.first_channel, stride,
+    listen(block.content, audio->channels, block.route.first_channel,
            std::span(peaks_).subspan(block.route.output - output_, block.route.channels));
   } else {
     look(block, std::get<VideoFormat>(block.route.stream.format));
@@ -60,8 +59,8 @@ void Meter::measure(const Block& block, std::size_t stride) {
   has_moved_.store(true, kRelaxed);
 }
 
-void Meter::measure_input(PacketNumber packet, Bytes content, std::size_t stride) {
-  listen(packet, content, peaks_.size(), 0, stride, peaks_);
+void Meter::measure_input(Bytes content) {
+  listen(content, peaks_.size(), 0, peaks_);
   has_moved_.store(true, kRelaxed);
 }
 

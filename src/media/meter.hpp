@@ -26,18 +26,15 @@ struct Reading {
   Thumbnail picture;
 };
 
-/// A device with more outputs in use meters only one sample in so many, so that a look at it cannot cost sound.
-constexpr std::size_t meter_stride(std::size_t outputs) { return outputs <= 128 ? 1 : (outputs + 127) / 128; }
-
 /// The engine measures, and control takes the readings.
 class Meter {
  public:
   explicit Meter(const Route& route);
 
   /// A block of the route, or of some of its outputs. Safe in real time.
-  void measure(const Block& block, std::size_t stride = 1);
+  void measure(const Block& block);
   /// The same for a packet at its sender. The route must have all the channels of an audio stream.
-  void measure_input(PacketNumber packet, Bytes content, std::size_t stride);
+  void measure_input(Bytes content);
 
   /// Empty unless it has measured since the last call.
   std::optional<Reading> take(bool with_picture);

@@ -84,10 +84,8 @@ std::shared_ptr<const PatchHeader> Receiver::compile(std::span<const Route> rout
   std::multimap<OutputId, Patched> removed = std::exchange(routes_, {});
   std::vector<Patched*> added;
   std::size_t outputs = 0;
-  outputs_in_use_ = 0;
   for (const Route& route : routes) {
     if (find_route(routes_, route) != routes_.end()) continue;
-    outputs_in_use_ += route.channels;
     outputs = std::max<std::size_t>(outputs, route.output + route.channels);
     if (changes_latency || find_route(removed, route) == removed.end()) {
       make_route(route, header, added);

@@ -150,9 +150,6 @@ class Receiver {
     for (const auto& [id, joined] : joined_) visit(joined.subscription->stream);
   }
 
-  /// Of the last patch.
-  std::size_t outputs_in_use() const { return outputs_in_use_; }
-
  private:
   struct Joined {
     std::shared_ptr<Subscription> subscription;
@@ -212,8 +209,7 @@ class Receiver {
   std::vector<Patched> removed_;  ///< that the player has yet to let go
   std::size_t retiring_ = 0;      ///< those of them that still need their streams
   std::uint64_t stage_changes_ = 0;
-  std::size_t outputs_ = 0;  ///< that the patcher has room for
-  std::size_t outputs_in_use_ = 0;
+  std::size_t outputs_ = 0;                         ///< that the patcher has room for
   std::shared_ptr<const PatchHeader> last_patch_;   ///< of routes
   std::shared_ptr<const PatchHeader> last_change_;  ///< of routes or of the latency
 

@@ -244,7 +244,7 @@ LocalTime Device::run() {
     due = std::min(due, run_herald());
   }
   const bool meters = metered_until_ || (keeper_ && keeper_->watches_feeds());
-  engine_.set_meter_stride(meters ? media::meter_stride(receiver_.outputs_in_use()) : 0);
+  engine_.meter_outputs(meters);
   engine_.meter_inputs(metered_until_.has_value());
   at_ease_ = !platform_.media_thread && timekeeper_.samples().count() && receiver_.patched();
   return due;

@@ -56,7 +56,6 @@ void MediaEngine::set_senders(const std::vector<Sending>& described) {
   std::vector<std::shared_ptr<Running>> senders;
   std::vector<StandbyEngine::Stream> standbys;
   input_meters_.clear();
-  input_channels_ = 0;
   for (const Sending& each : described) {
     const std::uint32_t ssrc = each.sender.packetiser().ssrc();
     std::shared_ptr<Running> running = std::move(before[ssrc]);
@@ -72,10 +71,7 @@ void MediaEngine::set_senders(const std::vector<Sending>& described) {
       running = std::make_shared<Running>(Running{each, standby_ ? std::make_shared<SentPackets>() : nullptr});
       if (audio) running->meter = std::make_shared<media::Meter>(media::Route{stream, 0, audio->channels});
     }
-    if (audio) {
-      input_meters_[stream.uid] = running->meter;
-      input_channels_ += audio->channels;
-    }
+    if (audio) input_meters_[stream.uid] = running->meter;
     senders.push_back(senders_by_ssrc_[ssrc] = running);
     if (standby_) standbys.emplace_back(Running{each, running->progress}).sending.sender.pass_over(0, 0);
   }
@@ -149,9 +145,8 @@ ShowTime MediaEngine::send_due(Running& running, ShowTime now) {
     if (sender.is_behind(now) && !sender.keeps_up(converters_.read_clock().value_or(now), delay)) continue;
     if (const auto first = sender.take_first_of_skip()) [[unlikely]]
       running.sending.send(*first, sender.tell(player_.clock().renumbering()), platform_);
-    const std::size_t stride = input_stride_.get();
-    media::Meter* meter = stride > 0 ? running.meter.get() : nullptr;
-    if (running.sending.send(*packet, sender.tell(player_.clock().renumbering()), platform_, meter, stride)) {
+    media::Meter* meter = meters_inputs_.get() ? running.meter.get() : nullptr;
+    if (running.sending.send(*packet, sender.tell(player_.clock().renumbering()), platform_, meter)) {
       sender.sent();
     } else if (converters_.has_lost_capture()) {
       sender.leave_out();
@@ -173,7 +168,7 @@ media::HandOver MediaEngine::play(media::Block block) {
   if (muted_ == true) return media::HandOver::muted;
   block.unlocked |= player_.clock().is_unlocked() || player_.clock().is_off_course();
   // A block that a sound card refuses may still sound on the outputs that the card has.
-  if (const std::size_t stride = meter_stride_.get()) block.meter->measure(block, stride);
+  if (meters_outputs_.get()) block.meter->measure(block);
   if (!converters_.play(block)) return media::HandOver::too_late;
   return media::HandOver::played;
 }

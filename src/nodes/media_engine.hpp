@@ -41,11 +41,10 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
   void set_mutes_when_unlocked(bool mutes) { mutes_when_unlocked_.set(mutes); }
   bool mutes_when_unlocked() const { return mutes_when_unlocked_.get(); }
 
-  /// See media::meter_stride(). Zero turns the meters off.
-  void set_meter_stride(std::size_t stride) { meter_stride_.set(stride); }
+  void meter_outputs(bool is_on) { meters_outputs_.set(is_on); }
 
   /// The meters of the streams that it sends.
-  void meter_inputs(bool is_on) { input_stride_.set(is_on ? media::meter_stride(input_channels_) : 0); }
+  void meter_inputs(bool is_on) { meters_inputs_.set(is_on); }
   void take_input_readings(std::vector<control::InputReading>& readings);
 
   /// What the engine has found. The same has gone to its reporter.
@@ -95,8 +94,8 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
   platform::Converters& converters_;
   platform::Reporter& reporter_;
   Relaxed<bool> mutes_when_unlocked_;
-  Relaxed<std::size_t> meter_stride_;
-  Relaxed<std::size_t> input_stride_;
+  Relaxed<bool> meters_outputs_;
+  Relaxed<bool> meters_inputs_;
   std::optional<bool> muted_;  ///< as the converters were last told
   std::vector<std::shared_ptr<Running>> senders_;
   SourceKeys source_keys_;
@@ -110,7 +109,6 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
   std::unique_ptr<StandbyEngine> standby_;
   std::map<std::uint32_t, std::shared_ptr<Running>> senders_by_ssrc_;
   std::map<Uid, std::shared_ptr<media::Meter>> input_meters_;  ///< by stream
-  std::size_t input_channels_ = 0;
 
   Findings findings_;
 };

@@ -26,12 +26,12 @@ struct Sending {
 
   /// Captures a packet and sends it on both legs. False if it could not be captured. Safe in real time.
   bool send(media::PacketNumber packet, const media::Renumbering& renumbering, platform::MediaPlatform& platform,
-            media::Meter* meter = nullptr, std::size_t stride = 1) const {
+            media::Meter* meter = nullptr) const {
     std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer;
     const media::Packetiser::Blank blank = sender.packetiser().begin(packet, buffer, renumbering, sender.info());
     if (!platform.converters().capture(sender.stream(), packet, blank.content)) return false;
     if (meter != nullptr) [[unlikely]]
-      meter->measure_input(packet, blank.content, stride);
+      meter->measure_input(blank.content);
     sender.sign(packet, MutableBytes(buffer).first(blank.packet.size()));
     for (const Leg leg : kLegs) {
       const wire::Endpoint group = sender.stream().flows[leg].group;

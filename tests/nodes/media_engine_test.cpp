@@ -88,12 +88,24 @@ TEST_F(AWideDesk, PlaysOnButMarksItsBlocksOnceControlHasStoppedRenewingTheLock) 
   EXPECT_THAT(desk.outputs, Each(testing::Property(&Output::has_each_sample_once, true)));
 }
 
+TEST_F(AWideDesk, MetersAClipOfOneSampleOnEveryOutput) {
+  desk.engine.meter_outputs(true);
+  desk.fill = [](MutableBytes samples) { std::ranges::fill(samples.first(8 * media::kSampleBytes), 0x7f); };
+  desk.run_for(1ms);
+  desk.fill = [](MutableBytes samples) { std::ranges::fill(samples, 0); };
+  desk.run_for(10ms);
+  std::vector<media::Reading> readings;
+  desk.receiver().take_readings(readings, false);
+  const auto has_clip = [](const media::Reading& it) { return it.peaks.at(0) == 0x7f7f; };
+  EXPECT_EQ(std::ranges::count_if(readings, has_clip), WideDesk::kOutputs);
+}
+
 // Time passes only as the engine plays, so the outcome is the same however the host runs the two threads.
 TEST_F(AWideDesk, LosesNoSampleWhileAnotherThreadPatchesAndMetersIt) {
   std::jthread engine([this](const std::stop_token& stop) {
     while (!stop.stop_requested()) desk.play_a_millisecond();
   });
-  desk.engine.set_meter_stride(8);
+  desk.engine.meter_outputs(true);
   std::vector<media::Reading> readings;
   for (int turned = 1; turned <= 20; ++turned) {
     desk.receiver().patch(WideDesk::scene(turned));

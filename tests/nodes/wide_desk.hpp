@@ -88,7 +88,9 @@ class WideDesk final : QuietPlatform, media::ReceiverActions {
     ++elapsed_;
     for (StreamId id = 0; id < packets_.size(); ++id) {
       auto& [stream, buffer, bytes] = packets_[id];
-      bytes = media::Packetiser(stream = eight_channels(id)).begin(now().ns / 1'000'000 - 1, buffer).packet;
+      const auto blank = media::Packetiser(stream = eight_channels(id)).begin(now().ns / 1'000'000 - 1, buffer);
+      fill(blank.content);
+      bytes = blank.packet;
     }
     for (int turn = 0; turn < most_turns; ++turn) {
       const LocalTime at = now() + 10us * turn;
@@ -107,6 +109,7 @@ class WideDesk final : QuietPlatform, media::ReceiverActions {
     }
   }
 
+  std::function<void(MutableBytes)> fill = [](MutableBytes /*samples*/) {};
   std::function<void()> before_turn = [] {};
   std::function<void()> after_turn = [] {};
   media::ClockQuality quality;

@@ -45,9 +45,9 @@ void count_turns() {
   desk.engine.set_source_keys({{{}, {}}});
   count("keys", 20ms);
 
-  desk.engine.set_meter_stride(media::meter_stride(receiver.outputs_in_use()));
+  desk.engine.meter_outputs(true);
   count("meters", 20ms);
-  desk.engine.set_meter_stride(0);
+  desk.engine.meter_outputs(false);
 
   receiver.set_latency(300ms, {2, media::time_of(desk.in(10ms)), 4ms}, 2);
   count("latency", 20ms);
