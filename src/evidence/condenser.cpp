@@ -106,8 +106,15 @@ void Condenser::take(const RouteRenumbered& route) {
   pass(route);
 }
 
+void Condenser::take(const RouteStarted& route) {
+  grown_to(running_, route.output) = route.stream;
+  pass(route);
+}
+
+// The route gives its notices again, for what it still covers. One that stopped before it on that output does not.
 void Condenser::take(const RouteStopped& route) {
-  grown_to(missed_, route.output).clear();
+  const StreamId stream = grown_to(running_, route.output);
+  std::erase_if(grown_to(missed_, route.output), [&](const media::Gap& it) { return it.stream == stream; });
   pass(route);
 }
 

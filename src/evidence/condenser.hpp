@@ -49,6 +49,7 @@ class Condenser final : public Sink {
   void take(const media::Gap& gap);
   void take(const Missed& missed);
   void take(const RouteStopped& route);
+  void take(const RouteStarted& route);
   void take(const Tapped&) {}
   void take(const Harmed& harmed);
   void take(const timing::ClockStatus& status);
@@ -85,6 +86,7 @@ class Condenser final : public Sink {
   std::vector<Run<Shown>> shown_;                     ///< by output
   std::vector<Run<media::Gap>> gaps_;                 ///< by output
   std::vector<std::vector<media::Gap>> missed_;       ///< by output: noticed, and not reported yet
+  std::vector<StreamId> running_;                     ///< by output
   std::unordered_map<std::uint64_t, Harmed> harmed_;  ///< by port, harm and stream
   std::map<PortId, PortCounters> counters_;
   std::map<media::OutputId, media::RouteStats> stats_;

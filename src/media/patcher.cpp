@@ -11,6 +11,10 @@ constexpr Duration kLongestFrame = 100ms;
 /// A place is taken up again only if it will still be kept when the stream has had this long to arrive.
 constexpr Duration kLongestJoin = 50ms;
 
+/// A patch begins after the packets that have come and found no route. One from further ahead than this has a sender on
+/// another time, which must not put off the whole patch, and leave its outputs with no route to report their silence.
+constexpr Duration kFurthestPassedPacket = 50ms;
+
 std::span<Playout> parts_of(PatchedRoute& route) { return std::span(route.parts).first(route.parts_used); }
 
 /// The first stamp at which a route can begin or end, once `packet` has been played.
@@ -62,8 +66,9 @@ SampleTime Patcher::earliest_stamp(const PatchHeader& patch) const {
       const SampleTime oldest = sample_at(clock_.now() - stream.latency() - kLongestFrame);
       first_open = std::max({first_open.value_or(oldest), oldest, stream.first_open()});
     }
-    const PacketNumber newest = std::max(subscription->newest.value_or(-1), stream.newest());
-    earliest = std::max(earliest, stamp_after(*subscription, newest));
+    earliest = std::max(earliest, stamp_after(*subscription, stream.newest()));
+    const SampleTime passed = stamp_after(*subscription, subscription->newest.value_or(-1));
+    if (passed < now + samples_in(kFurthestPassedPacket)) earliest = std::max(earliest, passed);
   }
   // The stamp of a change of latency may be past, so long as nothing from it on has been played or reported.
   return std::max(earliest, patch.latency ? std::min(first_open.value_or(now), now) : now + 1);
@@ -156,7 +161,8 @@ void Patcher::cut_off(MergedStream& stream) {
   for (Playout& playout : stream.playouts()) {
     if (!playout.begun()) continue;
     if (playout.stopped()) stopped_.erase(stopped_.iterator_to(playout));
-    if (!playout.stopped()) stop(playout, sample_at(clock_.now()));
+    // What is still on its way has not been lost.
+    if (!playout.stopped()) stop(playout, std::min(sample_at(clock_.now()), playout.first_awaited(clock_.now())));
     playout.try_to_retire(ShowTime::never());
   }
   stream.playouts().clear();

@@ -83,7 +83,13 @@ void Receiver::change_latency(Duration latency, SampleTime wanted) {
     if (source.pair == nullptr) routes.push_back(source.route);
     if (source.pair != nullptr && &source == &source.pair->first) routes.push_back(source.pair->route_on(source.route));
   }
+  // These streams have been joined, so a route that still waits for its first packet goes on being owed.
+  std::vector<Joined*> unprepared;
+  for (auto& [id, joined] : joined_) {
+    if (!std::exchange(joined.is_prepared, true)) unprepared.push_back(&joined);
+  }
   compile(routes, wanted, true);
+  for (Joined* joined : unprepared) joined->is_prepared = false;
   actions_.latency_adopted();
 }
 

@@ -104,5 +104,17 @@ TEST(Histogram, NeverUnderstatesAndIsExactAtTheTop) {
   EXPECT_EQ(histogram.at(1), values.back());
 }
 
+TEST_F(Condensing, TheLastGapOfAStoppedRouteOutlastsTheStopOfTheNextAndAPowerCut) {
+  show_.streams.resize(2);
+  at(0ms, RouteStarted{.channels = 1, .stream = 0});
+  at(10ms, RouteStopped{.from{70 * 48}});
+  at(10ms, RouteStarted{.channels = 1, .stream = 1, .from{70 * 48}});
+  at(50ms, Missed{{.stream = 0, .first = 10, .packets = 35}});
+  at(60ms, RouteStopped{.from{73 * 48}});
+  const std::vector<media::Gap> gaps = written<media::Gap>();
+  ASSERT_EQ(gaps.size(), 1);
+  EXPECT_EQ(gaps[0].packets, 35);
+}
+
 }  // namespace
 }  // namespace corvane::evidence

@@ -266,5 +266,36 @@ TEST(ARouteThatWaits, ReportsWhatItRefusedBeforeItsSenderStartedAgainUnderTheRig
   }
 }
 
+TEST(Patching, AReceiverThatShutsDownReportsNoGapForThePacketThatIsOnItsWay) {
+  ReceiverBench bench;
+  bench.arrive_on_both(0, 10);
+  bench.run_until(bench.sent(9) + 500us);
+  bench.receiver.leave_all();
+  EXPECT_EQ(bench.played(), range(0, 10));
+  EXPECT_THAT(bench.missed(), testing::IsEmpty());
+}
+
+TEST(Patching, APacketFromASenderThatIsFarAheadDoesNotPutOffThePatch) {
+  ReceiverBench bench;
+  const std::vector<Route> routes{bench.route, {.stream = stream_of(1), .output = 8}};
+  bench.receiver.prepare(routes);
+  bench.deliver(bench.sent(0), Leg::red, routes[1].stream, bench.bytes_of(routes[1].stream, bench.origin + 200));
+  bench.run_until(bench.sent(1));
+  EXPECT_LE(bench.receiver.patch(routes, {}), bench.cadence.stamp(bench.origin + 3));
+}
+
+TEST(Patching, AJoinedRouteStillReportsItsWaitAfterAChangeOfLatency) {
+  ReceiverBench bench;
+  const Route route{.stream = stream_of(1), .output = 8};
+  const SampleTime from = bench.cadence.stamp(bench.origin + 10);
+  bench.receiver.prepare({&route, 1});
+  bench.receiver.patch({&route, 1}, from);
+  bench.receiver.prepare({});
+  bench.receiver.set_latency(40ms, {}, 1);
+  bench.deliver(bench.sent(150), Leg::red, route.stream, bench.bytes_of(route.stream, bench.origin + 150));
+  bench.run_until(bench.sent(160));
+  EXPECT_EQ(bench.started.at(8), from);
+}
+
 }  // namespace
 }  // namespace corvane::media
