@@ -33,6 +33,14 @@ enum class TableCause : std::uint8_t {
   other,      ///< only its stamp or its receipts changed
 };
 
+/// The outputs at which a version of the show gave way to a later request. Outputs that are 64 apart share a bit.
+struct OutputsGivenWay {
+  std::uint64_t bits = 0;
+
+  void add(std::uint64_t output) { bits |= std::uint64_t{1} << output % 64; }
+  bool has(std::uint64_t output) const { return (bits >> output % 64 & 1) != 0; }
+};
+
 /// One step of a receiver's table. Together they give the order in which the receiver took its requests.
 struct TableChange {
   TableCause cause = TableCause::other;
@@ -41,6 +49,7 @@ struct TableChange {
   bool done = false;                  ///< a request was carried out or armed; a version gave way to no later patch
   std::optional<std::int64_t> cue{};  ///< the sample that it is armed for
   std::optional<std::int64_t> accepted{};  ///< the sample that gives it its place among the cues
+  OutputsGivenWay gave_way{};
 };
 
 /// For people. Each is empty if there is nothing to say.

@@ -64,7 +64,7 @@ inline auto form(control::TableStatus& r){ return Form("table", r.version, r.con
 inline auto form(Requested& r)           { return Form("request", r.request, r.deed, r.scene, r.emergency, r.ahead); }
 inline auto form(Edited& r)              { return Form("edit", r.verb, r.receiver, r.output, r.channels, r.stream,
                                                        r.first_channel, r.delay_samples); }
-inline auto form(control::TableChange& r){ return Form("table-step", r.cause, r.table, r.key, r.done, r.cue, r.accepted); }
+inline auto form(control::TableChange& r){ return Form("table-step", r.cause, r.table, r.key, r.done, r.cue, r.accepted, r.gave_way); }
 inline auto form(Runs& r)                { return Form("runs", r.version, r.node, r.box); }
 inline auto form(Asked& r)               { return Form("asked", r.digest, r.ticket, r.switched_off); }
 inline auto form(Carries& r)             { return Form("carries", r.stream, r.file); }

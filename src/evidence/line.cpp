@@ -65,6 +65,11 @@ class Printer {
     put(value.lag);
   }
 
+  /// So does this one, when it is zero.
+  void put(const control::OutputsGivenWay& value) {
+    if (value.bits != 0) put(value.bits);
+  }
+
  private:
   void word(std::string_view text) {
     text_ += text;
@@ -88,6 +93,7 @@ class Parser {
   bool get(bool& value) { return (value = take("1")) || take("0"); }
   bool get(Duration& value) { return get_as<Duration::rep>(value) && control::makes_sense(value); }
   bool get(media::Displacement& value) { return done() || (get(value.packets) && get(value.lag)); }
+  bool get(control::OutputsGivenWay& value) { return done() || get(value.bits); }
 
   template <Enumeration T>
   bool get(T& value) {

@@ -105,5 +105,20 @@ TEST_F(AtTheDesk, WhatARackIsSaidToPlayIsNeverOlderThanAnAcknowledgedChange) {
   EXPECT_EQ(rack.plays_instead.value().at(0).stream.id, 1);
 }
 
+TEST_F(ARackThatStarts, InTheMiddleOfASwapWaitsAMomentForTheNewStreamOnceItHasShowTime) {
+  for (Duration comes_after = 70ms; comes_after < 190ms; comes_after += 10ms) {
+    ASSERT_EQ(ask(swap(0, 0, 0)).outcome, Outcome::acknowledged);
+    model.silent_streams = {1};
+    ASSERT_EQ(ask(swap(0, 0, 1)).outcome, Outcome::pending);
+    model.node(0).reboot();
+    model.on_tick = [&] { ASSERT_NE(playing(0), Feeds{stereo(0, 0)}) << comes_after / 1ms; };
+    model.run_for(comes_after);
+    model.silent_streams = {};
+    model.run_for(200ms);
+    model.on_tick = {};
+    ASSERT_EQ(playing(0), Feeds{stereo(0, 1)});
+  }
+}
+
 }  // namespace
 }  // namespace corvane::control::test

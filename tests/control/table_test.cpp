@@ -310,5 +310,17 @@ TEST_F(OneTable, OnlyChangedRowsAreReportedEvenAfterARestart) {
   EXPECT_EQ(attach(second), 0);
 }
 
+TEST_F(OneTable, ARecalledStereoRouteIsWhollyOnItsBackupIfOneSideHasStayedThere) {
+  run(edit(proto::Edit::BACKUP, {0, 2}, 1));
+  run(save("act"));
+  fail_over(table, table.routes(table.outputs()));
+  const Feeds on_backup = feeds();
+  run(add({0, 1}, 2));
+  proto::Op recall = request();
+  recall.set_recall("act");
+  run(recall);
+  EXPECT_EQ(feeds(), on_backup);
+}
+
 }  // namespace
 }  // namespace corvane::control

@@ -24,6 +24,10 @@ proto::EarlyMutes mutes_for(const Mirror& mirror) {
     const proto::Op& op = each->second.op;
     // What an old store has queued may have run long ago.
     if (!is_of_mutes(op) || (each->second.inherited && !mirror.is_live())) continue;
+    // An output that a later version removes still plays, until the receiver has taken that.
+    for (const proto::Edit& edit : op.patch().edits())
+      unmuted.resize(std::max<std::size_t>(unmuted.size(), edit.route().output() + edit.route().count()));
+    unmuted_in_this_term.resize(unmuted.size());
     std::vector<bool> muted(unmuted.size());
     bool mutes_any = false;
     for (auto edit = op.patch().edits().rbegin(); edit != op.patch().edits().rend(); ++edit) {

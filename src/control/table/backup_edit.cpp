@@ -86,9 +86,19 @@ void BackupSelection::revert(Span span) {
   on_backup_.erase(on_backup_.lower_bound(span.first), on_backup_.lower_bound(span.end()));
 }
 
-void BackupSelection::restore(Outputs& after) const {
+void BackupSelection::restore(Outputs& after, const std::vector<bool>& sourced) const {
   for (const auto& [index, before] : on_backup_) {
     if (same_source(before, after[index]) && same_backup(before, after[index])) after[index].set_on_backup(true);
+  }
+  if (on_backup_.empty()) return;
+  Outputs patched(after.size());
+  for (std::size_t index = 0; index < after.size(); ++index) {
+    if (sourced[index]) (patched[index] = after[index]).clear_on_backup();
+  }
+  for (const Span span : route_spans(patched)) {
+    const auto route = std::span(after).subspan(span.first, span.count);
+    if (std::ranges::none_of(route, &proto::Output::on_backup)) continue;
+    for (proto::Output& output : route) output.set_on_backup(true);
   }
 }
 

@@ -25,7 +25,9 @@ class BackupSelection {
  public:
   explicit BackupSelection(const Outputs& before);
   void revert(Span span);
-  void restore(Outputs& after) const;
+
+  /// The outputs that have just been `sourced` as one route all play the backup, if any of them stays on it.
+  void restore(Outputs& after, const std::vector<bool>& sourced) const;
 
  private:
   std::map<std::size_t, proto::Output> on_backup_;

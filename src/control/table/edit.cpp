@@ -142,7 +142,7 @@ EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs) {
   for (proto::Output& output : outputs) {
     if (output.stream() == kCut) silence(output);
   }
-  selection.restore(outputs);
+  selection.restore(outputs, result.sourced);
   for (auto& [index, output] : spared) {
     outputs[index] = std::move(output);
     result.set[index] = result.sourced[index] = false;

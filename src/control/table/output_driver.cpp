@@ -296,6 +296,19 @@ LocalTime OutputDriver::run(const Table& table, const Switcher& switcher, LocalT
   return ramps_end_.empty() ? next : std::min(next, *ramps_end_.begin());
 }
 
+void OutputDriver::before_change(const Table& table, const proto::Op& op) {
+  if (!op.has_show() || op.show().outputs() >= settings_.size()) return;
+  const Outputs wanted = table.outputs();
+  for (std::size_t index = op.show().outputs(); index < std::min(settings_.size(), wanted.size()); ++index) {
+    // It is losing its source, so its level does not rise.
+    OutputSettings last = settings_of(wanted[index]);
+    last[Setting::mute] = std::max(last[Setting::mute], settings_[index][Setting::mute]);
+    last[Setting::gain] = std::min(last[Setting::gain], settings_[index][Setting::gain]);
+    if (std::exchange(settings_[index], last) != last)
+      playout_.set_output(static_cast<media::OutputId>(index), last, true);
+  }
+}
+
 void OutputDriver::set_outputs(const Table& table, const Switcher& switcher, LocalTime now) {
   const Outputs wanted = table.outputs();
   const std::size_t known = std::min(settings_.size(), wanted.size());

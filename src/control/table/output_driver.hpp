@@ -51,6 +51,9 @@ class OutputDriver {
   Result<> check_tones(const Table& table, const proto::Op& op) const;
   /// Whether `op` only unmutes, and mutes that came after it was `accepted` hold all its outputs.
   bool is_overtaken(const proto::Op& op, LocalTime accepted) const;
+  /// `table` is about to take `op`. An output that this removes plays on for a moment, and gets its last level now.
+  void before_change(const Table& table, const proto::Op& op);
+
   /// `table` has carried `op` out.
   void note_done(const Table& table, const proto::Op& op, LocalTime accepted);
 

@@ -184,6 +184,11 @@ void RouteClient::tell(TableChange change) const {
   observer_->table_changed(change);
 }
 
+void RouteClient::name_streams(const Table& table) const {
+  if (!observer_) return;
+  for (const auto& [key, source] : table.sources()) observer_->stream_named(source);
+}
+
 void RouteClient::note_new_table(TableCause cause) {
   tell({cause});
   prover_.reset();
@@ -283,8 +288,10 @@ void RouteClient::take(proto::Op op, LocalTime now, std::optional<media::SampleT
   }
   std::vector<RequestKey> cues = scheduled_cues(table_);
   std::erase(cues, op.withdraw().request());
-  const bool gave_way = gives_way(table_, op);
+  const OutputsGivenWay gave_way = gives_way_at(table_, op);
+  if (switcher_.last().serial == 0 && std::exchange(must_name_, false)) name_streams(table_);
   wait_.before_change(table_);
+  driver_.before_change(table_, op);
   if (switcher_.held().serial == 0) end_overtaken_swaps(table_, op);
   step(table_, op);
 
@@ -297,7 +304,8 @@ void RouteClient::take(proto::Op op, LocalTime now, std::optional<media::SampleT
   if (change.done) driver_.note_done(table_, op, accepted);
   if (op.has_accepted()) change.accepted = op.accepted();
   must_follow_ |= change.done && !op.has_save() && !op.has_erase() && !op.has_close();
-  if (gave_way) change.done = false;
+  if (gave_way.bits != 0 || keeps_routes(op)) change.done = false;
+  change.gave_way = gave_way;
   note_change(change);
   tell_folded(cues);
 }
@@ -310,6 +318,7 @@ void RouteClient::tell_folded(const std::vector<RequestKey>& cues) const {
 
 void RouteClient::fire_cues_until(media::SampleTime sample) {
   while (table_.has_rows(Kind::kCue)) {
+    if (switcher_.last().serial == 0 && std::exchange(must_name_, false)) name_streams(table_);
     wait_.before_cue(table_, sample);
     const std::optional<RequestKey> request = fire_next_cue(table_, sample);
     if (!request) return;
@@ -397,9 +406,7 @@ LocalTime RouteClient::follow_table(LocalTime now, std::optional<media::SampleTi
   keep_failovers();
   // A new leader does not call a device that has left the show, so that device falls silent by its settings alone.
   const Table& played = is_blank(table_) || !has_outputs_ ? file_table_ : table_;
-  if (observer_ && (&played == &file_table_ || std::exchange(must_name_, false))) {
-    for (const auto& [key, source] : played.sources()) observer_->stream_named(source);
-  }
+  if (&played == &file_table_ || std::exchange(must_name_, false)) name_streams(played);
   if (std::exchange(follows_file_, &played == &file_table_) && !follows_file_) driver_.forget_levels();
   playout_.set_lacks_table(follows_file_);
   switcher_.follow(played);

@@ -98,6 +98,7 @@ class RouteClient {
   void note_new_table(TableCause cause);
   void note_change(TableChange change = {TableCause::other});
   void tell(TableChange change) const;
+  void name_streams(const Table& table) const;
   bool has_settings_of(const proto::ShowPart& show) const;
   LocalTime run_ops(LocalTime now, std::optional<media::SampleTime> sample);
   LocalTime ready_at(const proto::Op& op, LocalTime now, std::optional<media::SampleTime> sample) const;

@@ -577,10 +577,13 @@ std::vector<bool> outputs_set_by(const Table& table, const proto::Op& op) {
   return set;
 }
 
-bool gives_way(const Table& table, const proto::Op& op) {
-  if (!op.has_show() || !patches_file_routes(table.show(), op)) return false;
+OutputsGivenWay gives_way_at(const Table& table, const proto::Op& op) {
+  if (!op.has_show() || !patches_file_routes(table.show(), op)) return {};
   const LaterChanges later = later_changes(table, table.show(), op, table.outputs_before(rank_of(table, op)));
-  return keeps_routes(op) || !later.patched.empty() || !later.delayed.empty();
+  OutputsGivenWay outputs;
+  for (const std::uint32_t output : later.patched) outputs.add(output);
+  for (const std::uint32_t output : later.delayed) outputs.add(output);
+  return outputs;
 }
 
 void set_receivers(proto::Op& op, std::vector<Uid> receivers) {

@@ -10,6 +10,7 @@
 #include "control/messages.hpp"
 #include "control/plant.hpp"
 #include "control/table/table.hpp"
+#include "control/telemetry.hpp"
 
 namespace corvane::control {
 
@@ -55,8 +56,8 @@ Outputs outputs_of(const Table& table, const proto::Share& share);
 /// The outputs that `op` would set, before or after the cues for the earliest safe sample.
 std::vector<bool> outputs_set_by(const Table& table, const proto::Op& op);
 
-/// Whether `op` is a version of the show that would leave a later patch in place of one of its routes.
-bool gives_way(const Table& table, const proto::Op& op);
+/// If `op` is a version of the show: where it would leave a later patch or delay in place of its own.
+OutputsGivenWay gives_way_at(const Table& table, const proto::Op& op);
 
 /// For people, after a stream's name.
 inline constexpr char kWrongStream[] =

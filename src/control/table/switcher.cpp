@@ -56,6 +56,7 @@ LocalTime Switcher::run(LocalTime now, const std::optional<Timeline>& clock) {
   if (!table_) return LocalTime::never();
   tails_.note_latency(playout_.latency(), now);
   if (!clock) {
+    if (would_begin_on_an_old_route(now)) return now + kPoll;
     // Patched now, it plays from the first moment of show time. Only a table with cues must know the time first.
     if ((table_is_new() && armed_.empty()) || has_awaited_stream_come(now)) patch({}, now);
     return awaited_.empty() ? LocalTime::never() : now + kPoll;
@@ -65,6 +66,17 @@ LocalTime Switcher::run(LocalTime now, const std::optional<Timeline>& clock) {
   if (held_.serial != last_.serial)
     next = std::min(next, std::max(clock->local_time(media::time_of(last_.from)), now + kPoll));
   return std::min(next, prove(now));
+}
+
+/// Before its first show time, a rack amid a swap only joins the streams. Its wait for the new one begins with the
+/// time.
+bool Switcher::would_begin_on_an_old_route(LocalTime now) {
+  if (last_.serial != 0 || !armed_.empty() || !table_->has_rows(Table::Kind::kOutgoing)) return false;
+  join({}, now);
+  joining_since_ = now;
+  for (auto& [key, joined] : joined_) joined.at = now;
+  return std::ranges::any_of(joined_,
+                             [&](const auto& it) { return it.second.replaces && !has_come(it.second.stream, now); });
 }
 
 LocalTime Switcher::advance(LocalTime now, const Timeline& clock) {
@@ -90,7 +102,11 @@ LocalTime Switcher::advance(LocalTime now, const Timeline& clock) {
   }
   if (table_is_new() || to_cue <= 0ns || has_awaited_stream_come(now)) {
     join(earliest, now);
-    if (!taking_hold && new_streams_arrive(now) && !awaits_next_packet(now)) patch(earliest, now);
+    // The table may have changed under a cue that has been patched, as by a failover that the cue is to revert.
+    const Duration to_patched = media::time_of(last_.cues_until) - time;
+    const bool amends_cue = to_patched > 0ns && to_patched <= kCueLatest &&
+                            std::ranges::binary_search(armed_, last_.cues_until, {}, &Armed::at);
+    if ((!taking_hold || amends_cue) && new_streams_arrive(now) && !awaits_next_packet(now)) patch(earliest, now);
     return now + kPoll;
   }
   if (!awaited_.empty()) return now + std::clamp<Duration>(to_cue - kCueAhead, kPoll, kSecondLegWait);
@@ -110,11 +126,17 @@ void Switcher::join(media::SampleTime at, LocalTime now) {
   std::vector<media::Route> routes = table_->routes(then.outputs);
   // Each new table must not begin the wait for a stream again, or a run of edits would put off every switch.
   const std::map<StreamKey, Joined> before = std::exchange(joined_, {});
+  const auto await = [&](const media::Stream& stream) -> Joined& {
+    const auto earlier = before.find(stream_key(stream));
+    const Joined first{stream, earlier == before.end() ? now : earlier->second.at};
+    return joined_.try_emplace(stream_key(stream), first).first->second;
+  };
   for (const media::Route& route : routes) {
-    const auto earlier = before.find(stream_key(route.selected()));
-    const Joined first{route.selected(), earlier == before.end() ? now : earlier->second.at};
-    joined_.try_emplace(stream_key(route.selected()), first).first->second.replaces |=
+    await(route.selected()).replaces |=
         std::ranges::any_of(std::span(then.outgoing).subspan(route.output, route.channels), &proto::Output::stream);
+    // A route that is playing may need its new backup from the very first sample.
+    if (route.backup && watched_.contains(stream_key(route.selected())) && legs_arriving(route.selected(), now) == 0)
+      await(route.unselected());
   }
   // A table that has waited long does not wait for the cue.
   if (cues > 0 && table_is_new()) std::ranges::copy(table_->routes(table_->outputs()), std::back_inserter(routes));

@@ -88,6 +88,7 @@ class Switcher {
   };
 
   bool table_is_new() const { return last_.revision != revision_; }
+  bool would_begin_on_an_old_route(LocalTime now);
   LocalTime advance(LocalTime now, const Timeline& clock);
   void join(media::SampleTime at, LocalTime now);
   void prepare(std::vector<media::Route> routes);

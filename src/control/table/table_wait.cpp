@@ -10,9 +10,14 @@ void TableWait::note_time(LocalTime now) {
 }
 
 void TableWait::before_change(const Table& table) {
-  if (stage_ != Stage::waiting || late_by_ < 0ns || was_routed_ || !table.has_rows(Table::Kind::kShow)) return;
+  if (stage_ != Stage::waiting || late_by_ < 0ns || !table.has_rows(Table::Kind::kShow)) return;
+  const Outputs outputs = table.outputs();
+  for (const media::Route& route : table.routes(outputs)) {
+    if (has_waited(route)) earlier_routes_[route.output] = {route, late_by_};
+  }
+  if (was_routed_) return;
   was_routed_.emplace();
-  for (const proto::Output& output : table.outputs()) was_routed_->push_back(output.stream() != 0);
+  for (const proto::Output& output : outputs) was_routed_->push_back(output.stream() != 0);
 }
 
 void TableWait::before_cue(const Table& table, media::SampleTime now) {
@@ -53,7 +58,11 @@ void TableWait::run(const Switcher& switcher, const std::optional<Timeline>& clo
   if (switcher.held().serial == 1) patched_from_ = switcher.held().from;
   for (const media::Route& route : std::exchange(routes_, {})) {
     if (patched_from_ > owed_from) playout_.report_wait(route, {owed_from, patched_from_});
+    earlier_routes_.erase(earlier_routes_.lower_bound(route.output),
+                          earlier_routes_.lower_bound(static_cast<media::OutputId>(route.output + route.channels)));
   }
+  for (const auto& [output, lost] : std::exchange(earlier_routes_, {}))
+    playout_.report_wait(lost.first, {owed_from, std::min(owed_from + media::samples_in(lost.second), patched_from_)});
 }
 
 }  // namespace corvane::control

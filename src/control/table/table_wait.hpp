@@ -1,6 +1,7 @@
 // Reports as a gap the time for which a device's outputs were silent at power-up, because it waited for its table.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -8,7 +9,8 @@
 
 namespace corvane::control {
 
-/// The device does not know its routes meanwhile, so each output's wait is a gap of the first route that it plays.
+/// The device does not know its routes meanwhile, so each output's wait is a gap of the first route that it plays,
+/// or of the one that it loses before that has played.
 class TableWait {
  public:
   /// A device owes its routes once it has had show time for this long.
@@ -40,6 +42,9 @@ class TableWait {
   std::optional<std::vector<bool>> was_routed_;  ///< by output, if the table has changed since it was owed
   std::vector<media::Route> routes_;             ///< of the first patch, that have waited
   media::SampleTime patched_from_;
+
+  /// Each output's last route before a change, and for how long that had been owed.
+  std::map<media::OutputId, std::pair<media::Route, Duration>> earlier_routes_;
 };
 
 }  // namespace corvane::control
