@@ -42,10 +42,7 @@ class Claim {
     const bool witnessed = !intersects(context_.history.node(box_.node).unwitnessed, wait());
 
     bool adds = false;
-    for (Feed feed : step_.after.feeds) {
-      const Spans touched = step_.touched & feed.outputs();
-      if (touched.empty()) continue;
-      std::tie(feed.first, feed.end) = std::pair(hull(touched).lower(), hull(touched).upper());
+    for (const Feed& feed : step_.after.within(step_.touched).feeds) {
       adds = true;
       if (!step_.after.is_certain(feed) || excuse_if(context_.report, "unknown-route", may_be_unknown(feed))) continue;
       const std::string stream = context_.show.name_of(feed.stream);
@@ -112,7 +109,23 @@ class Claim {
     std::vector<Feed> forms;
     for (const ShowVersion* version : versions) forms.push_back(context_.versions.fit(feed, *version, rack_.node));
     std::erase_if(forms, [](const Feed& it) { return it.first == it.end; });
+    // An output keeps its own delay under a request that names none, and a version may have changed that meanwhile.
+    if (names_no_delay() && versions.size() > 1) {
+      for (const Feed& later : rack_.expected.during(request_.closed, request_.closed).feeds) {
+        for (Feed form : std::vector(forms)) {
+          form.delay_samples = later.delay_samples;
+          if (later.sounds_like(form) && later.feeds(form.first) && std::ranges::count(forms, form) == 0)
+            forms.push_back(form);
+        }
+      }
+    }
     return forms.empty() ? std::vector{feed} : forms;
+  }
+
+  bool names_no_delay() const {
+    const auto edits = request_.edits.find(rack_.node);
+    const auto keeps_delay = [](const evidence::Edited& it) { return it.delay_samples == kOwnDelay; };
+    return request_.keeps_delays || (edits != request_.edits.end() && std::ranges::all_of(edits->second, keeps_delay));
   }
 
   bool is_only(control::Verb verb) const {
@@ -186,9 +199,11 @@ class Claim {
     });
   }
 
+  /// An apply goes by the news of the switch, which every status repeats, so that may come on each network in turn.
   bool could_leave() const {
     Spans whole(wait());
     for (const LinkId cable : context_.show.nodes[box_.node].ports) {
+      if (request_.is_apply() && !whole.empty()) whole = Spans(wait());
       whole -= blocked(context_, {{cable, show::Direction::up}}, wire::Traffic::control);
     }
     return !whole.empty();

@@ -87,6 +87,9 @@ inline constexpr Duration kTakeOver = 5s;
 /// How far a controller's idea of show time, by which a request for a given time is placed, may be from a receiver's.
 inline constexpr Duration kCueDoubt = 500ms;
 
+/// The same, while the controller hears devices that all have one time.
+inline constexpr Duration kDateDoubt = 20ms;
+
 /// How far a scene's sample is ahead of a receiver that shares the controller's time, unless it was given a time.
 inline constexpr Duration kShortestNotice = 150ms;
 inline constexpr Duration kLongestNotice = 5s;

@@ -34,7 +34,10 @@ std::vector<NameKey> versions_for(const CheckContext& context, const Request& re
   const auto next = led.upper_bound(request.accepted);
   for (const Lineage::Version* version : context.lineage.all()) {
     // A store with no show reads names by its file, which it then founds.
-    const bool is_its_file = version->ancestors.empty() && next != led.end() && next->second == version->id;
+    // Another store may lead in between.
+    const bool is_next = context.has_separate_stores && version->led < request.closed;
+    const bool is_its_file =
+        version->ancestors.empty() && (is_next || (next != led.end() && next->second == version->id));
     if ((version->led <= request.accepted || is_its_file) && (!settled || version->led > settled->led))
       versions.push_back(version->show);
   }

@@ -124,6 +124,7 @@ class OutputAccount {
   // In output_account_pair.cpp.
   Books::Source& source(StreamId stream) const;
   Spans take_from_other_sources(Span units);
+  Spans stamped_while_frozen() const;
   void judge_failover(const Spell& spell, Span units, const Spans& covered);
   void judge_covered(const Delivery& delivery, const Spans& units);
   Spans owed_by_other_sources(const Delivery& delivery);

@@ -46,6 +46,16 @@ Spans OutputAccount::take_from_other_sources(Span units) {
   return all;
 }
 
+/// A delayed route plays these at the thaw, and no failover reaches back past a deadline.
+Spans OutputAccount::stamped_while_frozen() const {
+  const std::optional<Duration> offset = clock_offset(judged_until_);
+  if (!offset) return {};
+  const auto unit_at = [&](TrueTime at) { return media::sample_at(ShowTime{at.ns} + *offset).n; };
+  return mapped(books_.context.history.node(receiver_).frozen & between({}, life_ends_), [&](Span span) {
+    return Span{unit_at(start_of(span)), unit_at(end_of(span))};
+  });
+}
+
 // The receiver counts packets as they come, which is up to one latency before they are played.
 void OutputAccount::judge_failover(const Spell& spell, Span units, const Spans& covered) {
   if (absence_.spell != spell.units.lower()) absence_ = {spell.units.lower()};
@@ -56,8 +66,8 @@ void OutputAccount::judge_failover(const Spell& spell, Span units, const Spans& 
     const std::int64_t excess =
         absence_.units - (absence_.has_played ? kFailOverAfter : kFirstSourcePatience) - 2 * in_hand;
     if (excess <= 0) return;
-    complain(Promise::play, judged_until_,
-             packets_of(covered & Span{hole.upper() - excess, std::min(hole.upper(), last)}),
+    const Spans overdue = covered & Span{hole.upper() - excess, std::min(hole.upper(), last)};
+    complain(Promise::play, judged_until_, packets_of(overdue - stamped_while_frozen()),
              "played from the backup, which should have been selected by then");
   };
   std::int64_t from = units.lower();

@@ -22,6 +22,7 @@ void give_retries_their_settings(std::deque<Request>& requests) {
     known.insert(request.settings.begin(), request.settings.end());
     if (!request.is_retry()) continue;
     request.settings.insert(known.begin(), known.end());
+    request.retried_settings = request.settings;
     if (!request.settled.empty())
       std::erase_if(request.settings, [&](const auto& it) { return !request.settled.contains(it.first); });
   }

@@ -340,6 +340,23 @@ bool knows_the_box(const CheckContext& context, VersionId version, NodeId node) 
   });
 }
 
+bool has_a_new_uid(const CheckContext& context, NodeId cables, NodeId place, VersionId earlier, VersionId later) {
+  const auto words = context.said_runs.find(cables);
+  if (words == context.said_runs.end() || earlier == 0 || later == 0) return false;
+  const auto uid_under = [&](VersionId version) {
+    const auto word = std::ranges::find(words->second, version, [](const auto& it) { return it.second.version; });
+    return word == words->second.end() ? Uid{} : word->second.node;
+  };
+  const auto restores_it = [&](const Request* it) {
+    return it->restores && context.lineage.includes(later, it->version) &&
+           !context.lineage.includes(earlier, it->version) &&
+           context.versions.at(it->head.scene).restored.contains(place);
+  };
+  return uid_under(earlier) != 0 && uid_under(later) != 0 && uid_under(earlier) != uid_under(later) &&
+         (is_born_again(context, earlier, later, {false, place}) ||
+          std::ranges::any_of(context.requests.applies(), restores_it));
+}
+
 bool is_born_again(const CheckContext& context, VersionId earlier, VersionId later, Lineage::Thing thing) {
   const Lineage& lineage = context.lineage;
   const Lineage::Version* from = lineage.find(earlier);

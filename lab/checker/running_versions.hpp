@@ -36,4 +36,8 @@ bool knows_the_box(const CheckContext& context, evidence::VersionId version, Nod
 bool is_born_again(const CheckContext& context, evidence::VersionId earlier, evidence::VersionId later,
                    Lineage::Thing thing);
 
+/// Whether the box on `cables` rightly fills `place` as another node under the `later` version, and so has no table.
+bool has_a_new_uid(const CheckContext& context, NodeId cables, NodeId place, evidence::VersionId earlier,
+                   evidence::VersionId later);
+
 }  // namespace corvane::checker

@@ -179,6 +179,15 @@ Feeds TableModel::live_patch(std::size_t position) const {
   return routes_of(outputs).feeds;
 }
 
+Spans TableModel::about_to_be_set() const {
+  Spans touched;
+  Outputs outputs = outputs_at(made_.size());
+  for (const Change& cue : armed_) {
+    if (!cue.is_revocable) touched += run(cue.edits, outputs);
+  }
+  return touched;
+}
+
 Feeds TableModel::given_patch(const std::vector<Edit>& edits) {
   Outputs outputs;
   TableModel(kOwnDelay).run(edits, outputs);

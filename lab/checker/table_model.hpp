@@ -109,6 +109,9 @@ class TableModel {
 
   /// The routes at that position, once the changes for the earliest safe sample have been made.
   Feeds live_patch(std::size_t position) const;
+
+  /// The outputs that those changes will set.
+  Spans about_to_be_set() const;
   /// What these additions make of a blank patch.
   static Feeds given_patch(const std::vector<Edit>& edits);
   void save(evidence::NameKey scene, Share share) { scenes_[scene] = std::make_shared<Share>(std::move(share)); }

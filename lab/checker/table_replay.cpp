@@ -108,6 +108,8 @@ class Replay {
     for (Step& step : expected.steps()) {
       if (step.must == TrueTime::never()) continue;
       agenda_.emplace(step.request->accepted, [&device, &step] { device.awaited.push_back(&step); });
+      if (step.request->is_apply() && step.request->closed + 1ms < step.must)
+        agenda_.emplace(step.request->closed, [&device, &step] { device.when_answered[&step] = device.latest->owed; });
       agenda_.emplace(step.must, [this, &device, &step] { keep_promise(*device.latest, step); });
     }
   }
@@ -155,7 +157,7 @@ class Replay {
     }
     if (tenure) tenure->version = run.version;
     if (tenure && run.version != 0 && !run.is_of_another_show) plan_first_version(*tenure, until);
-    if (tenure && run.version != 0 && tenure->held->is_blank) allow_the_versions_routes(*tenure, run, until);
+    if (tenure && run.version != 0) allow_the_versions_routes(*tenure, run, until);
     // A box that has been taken into another show plays that show's routes.
     if (run.is_of_another_show) {
       if (run.version != 0) racks_.at(cables).serves_another_show += between(now_, switched(cables, until));
@@ -166,7 +168,9 @@ class Replay {
 
   /// A box that has been given a version, and no table yet, goes by that version's file.
   void allow_the_versions_routes(const Tenure& tenure, const Run& run, TrueTime until) {
-    if (!tenure.owed->is_blank) return;
+    if (!(tenure.held->is_blank && tenure.owed->is_blank) &&
+        !has_a_new_uid(context_, tenure.cables, tenure.device, tenure.owed->version, run.version))
+      return;
     for (const auto& [at, step] : context_.table_steps[tenure.cables]) {
       if (at >= now_ && step.table != 0) until = std::min(until, at);
     }
@@ -221,6 +225,7 @@ class Replay {
   /// The store keeps no table of a node that has been removed, so only its own box can bring its settings back.
   bool is_added_again(const Tenure& tenure, evidence::VersionId earlier, evidence::VersionId version) const {
     const Lineage& lineage = context_.lineage;
+    if (has_a_new_uid(context_, tenure.cables, tenure.device, earlier, version)) return true;
     return std::ranges::any_of(context_.requests.applies(), [&](const Request* it) {
       return it->version != version && lineage.includes(version, it->version) &&
              !lineage.includes(earlier, it->version) &&
@@ -276,14 +281,14 @@ class Replay {
     const auto answered = [&](const Request& it) {
       return it.closed >= now_ && it.settled.contains(tenure.device) ? it.closed : TrueTime::never();
     };
-    constexpr Duration kDateDoubt = 20ms;
     const auto offset = date ? context_.show_times.offset_from(tenure.cables, now_) : std::nullopt;
     const Request* dated = nullptr;
     const Request* latest = nullptr;
     for (auto [each, end] = tries_.equal_range(id); each != end; ++each) {
       const Request& it = *each->second;
       if (it.accepted > now_ || !(may_take_effect(it, tenure.device) || has_lost_its_receipt(tenure, it))) continue;
-      if (offset && abs(media::time_of({*date}) - *offset - ShowTime{it.accepted.ns}) < kDateDoubt) dated = &it;
+      const bool has_date = offset && abs(media::time_of({*date}) - *offset - ShowTime{it.accepted.ns}) < kDateDoubt;
+      if (has_date && !(dated && context_.has_separate_stores && answered(*dated) < answered(it))) dated = &it;
       if (latest && is_after_date(it) && !is_after_date(*latest)) continue;
       // The other store's try may have waited at a controller that did not lead. The leader is the first to answer.
       if (latest && context_.has_separate_stores && answered(*latest) != answered(it)) {
@@ -435,6 +440,9 @@ class Replay {
     if (request.is_apply() && (effect->earlier_show != show_before(context_, request.version) || now_ > step.must))
       touched.clear();
     if (request.is_apply()) touched -= differences(effect->after, tenure.owed->routes);
+    // Nor for what had been replaced when it was answered, or was about to be by a request that came before it.
+    if (const TableStatePtr then = device.when_answered[&step]; then && device.steps.has(*then, last, key))
+      touched -= differences(effect->after, then->routes) + then->model.about_to_be_set();
     if (request.is_apply()) touched -= tenure.in_doubt(effect->before) - differences(effect->before, effect->after);
     if (request.reply.stamp) (step.before = effect->before) += tenure.replaced_routes();
     step.touched = touched;

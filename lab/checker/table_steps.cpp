@@ -28,8 +28,9 @@ std::vector<Edit> edits_between(const AllowedRoutes& before, const AllowedRoutes
 }
 
 std::vector<Edit> with_settings(std::vector<Edit> edits, const Request& request, NodeId device) {
-  if (!request.settings.contains(device)) return edits;
-  for (const evidence::Adjusted& it : request.settings.at(device)) {
+  const auto& settings = request.settings.contains(device) ? request.settings : request.retried_settings;
+  if (!settings.contains(device)) return edits;
+  for (const evidence::Adjusted& it : settings.at(device)) {
     if (it.setting != control::Setting::tone) edits.push_back(Edit::setting_of(outputs_of(it), it.setting, it.value));
   }
   return edits;
@@ -217,16 +218,17 @@ TableModel::IsLater TableSteps::later_than(const TableState& state, const contro
       }
     }
   }
-  const bool gave_way = said.cause == TableCause::took_show && !said.done;
-  return [this, last_applies, has_merge, gave_way](const Request& request, std::int64_t output) {
+  return [this, last_applies, has_merge, gave_way = said.gave_way](const Request& request, std::int64_t output) {
     const auto found = last_applies.find(output);
     if (found == last_applies.end()) return false;
     const Request& apply = *found->second;
-    // A keep gives way to every route, so there the box's word says nothing of the requests before it.
-    if (apply.head.deed == Deed::keep && request.accepted < apply.first_asked) return false;
-    if (!has_merge && !context_.has_separate_stores && request.accepted < apply.first_asked) return false;
+    // A change for a given time takes its place at that time.
+    const TrueTime made =
+        request.accepted + (request.head.ahead ? std::max(*request.head.ahead, 0ns) + kDateDoubt : 0ns);
+    const bool is_in_one_log = apply.head.deed == Deed::keep || (!has_merge && !context_.has_separate_stores);
+    if (is_in_one_log && made < apply.first_asked) return false;
     return (!has_merge && request.first_asked > context_.lineage.find(apply.version)->led) ||
-           (gave_way && request.closed > apply.first_asked);
+           (gave_way.has(output) && request.closed > apply.first_asked);
   };
 }
 

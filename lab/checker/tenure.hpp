@@ -59,11 +59,12 @@ struct NamedTable {
 /// All that is known of one device's table, whichever boxes fill its place.
 struct TableHistory {
   TableSteps steps;
-  Tenure* latest = nullptr;                            ///< of the box that the leader last dealt with
-  std::map<std::uint64_t, NamedTable> named{};         ///< by the digests that the boxes gave them
-  Spans promised{};                                    ///< the steps that clients have been told of
-  Spans made{};                                        ///< those that a box has said that it made
-  std::vector<const ExpectedRoutes::Step*> awaited{};  ///< accepted, and going to be acknowledged
+  Tenure* latest = nullptr;                                              ///< of the box that the leader last dealt with
+  std::map<std::uint64_t, NamedTable> named{};                           ///< by the digests that the boxes gave them
+  Spans promised{};                                                      ///< the steps that clients have been told of
+  Spans made{};                                                          ///< those that a box has said that it made
+  std::vector<const ExpectedRoutes::Step*> awaited{};                    ///< accepted, and going to be acknowledged
+  std::map<const ExpectedRoutes::Step*, TableStatePtr> when_answered{};  ///< of applies that did not wait for it
   TrueTime both_lost{-kForever};
 };
 
