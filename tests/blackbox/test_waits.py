@@ -134,7 +134,8 @@ def test_a_run_that_a_real_process_wrote_down_only_after_a_long_freeze_is_no_fal
 
 def test_the_wait_of_a_route_that_is_removed_before_it_has_played_is_a_gap_too(tmp_path):
     night = """duration = "9s"
-    event = [{ at = "3s", for = "2s", do = "cut", link = ["amp.red", "amp.blue"], traffic = "control" }, { at = "3.5s", for = "500ms", do = "power-off", node = "amp" },
+    event = [{ at = "3s", for = "2s", do = "cut", link = ["amp.red", "amp.blue"], traffic = "control" },
+             { at = "3.5s", for = "500ms", do = "power-off", node = "amp" },
              { at = "4.9s", do = "remove-route", node = "amp", output = 1 }]"""
     run = rehearse(tmp_path, SHOW, night, "--sim")
     run.assert_holds("play", "gaps")
@@ -143,7 +144,8 @@ def test_the_wait_of_a_route_that_is_removed_before_it_has_played_is_a_gap_too(t
 
 def test_a_new_backup_of_a_dead_source_loses_no_packet(tmp_path):
     night = """duration = "6s"
-    event = [{ at = "3s", do = "power-off", node = "box" }, { at = "3s", for = "3s", do = "delay", link = ["amp.red", "amp.blue"], traffic = "control", by = "1500us" },
+    event = [{ at = "3s", do = "power-off", node = "box" },
+             { at = "3s", for = "3s", do = "delay", link = ["amp.red", "amp.blue"], traffic = "control", by = "1500us" },
              { at = "4s", do = "backup-route", node = "amp", output = 1, stream = "main" }]"""
     run = rehearse(tmp_path, SHOW.replace('stream = "main", backup = "side"', 'stream = "side"'), night, "--sim")
     evidence = Forgery(run, tmp_path)
