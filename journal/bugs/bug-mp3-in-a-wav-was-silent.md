@@ -6,7 +6,7 @@
 
 **Cause.** Frames were counted only if the container was MPEG, and a FLAC's header was believed.
 
-**Fix.** An MP3's frames are counted in any container. A FLAC is refused if its last frame cannot be read. Damage in the middle of a file is still found only by its sender.
+**Fix.** An MP3's frames are counted in any container. A plan refuses a FLAC whose last frame cannot be read. At first senders did too, which silenced a long file that had played what it had. Damage in the middle of a file is still found only by its sender.
 
 **Cost.** One seek for each FLAC.
 

@@ -104,14 +104,14 @@ bool is_read_to_its_end(const RawFile& file, const SndfileHandle& sound) {
          static_cast<std::uint64_t>(sound.frames()) * (bytes_a_second / sound.samplerate()) + kHeader >= file.size();
 }
 
-/// A compressed file's header can promise more than the file holds.
-bool has_its_last_frame(const std::filesystem::path& path) {
-  SndfileHandle sound(::open(path.c_str(), O_RDONLY | O_CLOEXEC), true);
-  std::vector<float> frame(sound.channels());
-  return sound.seek(sound.frames() - 1, SEEK_SET) >= 0 && sound.readf(frame.data(), 1) == 1;
-}
-
 }  // namespace
+
+bool is_cut_flac(const std::filesystem::path& path) {
+  SndfileHandle sound(::open(path.c_str(), O_RDONLY | O_CLOEXEC), true);
+  if ((sound.format() & SF_FORMAT_TYPEMASK) != SF_FORMAT_FLAC) return false;
+  std::vector<float> frame(sound.channels());
+  return sound.seek(sound.frames() - 1, SEEK_SET) < 0 || sound.readf(frame.data(), 1) != 1;
+}
 
 Result<std::int64_t> check_sound(const std::filesystem::path& path, const SndfileHandle& sound) {
   if (sound.frames() > media::samples_in(48h))
@@ -121,8 +121,6 @@ Result<std::int64_t> check_sound(const std::filesystem::path& path, const Sndfil
   const int encoding = sound.format() & SF_FORMAT_SUBMASK;
   if (kind == SF_FORMAT_MPEG || encoding == SF_FORMAT_MPEG_LAYER_III) return length_of_mp3(path, sound.frames());
   Result<> checked;
-  if (kind == SF_FORMAT_FLAC && !has_its_last_frame(path))
-    checked = fail("is a FLAC whose end has been cut off; copy it again");
   if (kind == SF_FORMAT_W64) checked = check_wave64(file, encoding);
   if ((kind == SF_FORMAT_WAV || kind == SF_FORMAT_WAVEX || kind == SF_FORMAT_AIFF) && !is_read_to_its_end(file, sound))
     checked = check_counted_length(file, sound.channels());

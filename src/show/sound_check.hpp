@@ -11,4 +11,7 @@ namespace corvane::show {
 /// `sound` is the file at `path`, opened with no error. Returns how many frames it has.
 Result<std::int64_t> check_sound(const std::filesystem::path& path, const SndfileHandle& sound);
 
+/// Whether it is a FLAC that lacks its last frame. A plan refuses that, but a sender plays what it can.
+bool is_cut_flac(const std::filesystem::path& path);
+
 }  // namespace corvane::show

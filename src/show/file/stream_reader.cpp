@@ -83,6 +83,8 @@ void read_wav(Table& block, const Draft& draft, Stream& stream, media::AudioForm
   std::error_code unreadable;
   if (draft.wavs_may_be_missing && block.find("channels") && !is_regular_file(stream.wav, unreadable)) return;
   const int channels = check_wav(*wav, stream.wav);
+  if (!draft.wavs_may_be_missing && is_cut_flac(stream.wav))
+    wav->reject("{} is a FLAC whose end has been cut off; copy it again", stream.wav.string());
   if (const auto given = block.find("channels"); given && channels != format.channels) {
     given->reject("{} has {} channels, not {}; leave `channels` out", wav->text(), channels, format.channels);
   }
