@@ -34,6 +34,7 @@ bool is_from_its_sender(Subscription& subscription, Leg leg, const wire::Datagra
   } else {
     packet.key |= rtp.payload.size();
   }
+  if (subscription.repacketiser) packet.sequence = rtp.header.sequence;
   return subscription.sources->takes(packet, subscription.last_arrival);
 }
 
@@ -191,6 +192,7 @@ Verdict PacketIntake::take_foreign(Subscription& subscription, Leg leg, const wi
     if (latency_.is_in_doubt(clock_.now() + clock_.renumbering().total)) copy.senders_latency = -1ms;
     offer(subscription, copy, arrived);
   }
+  subscription.merged.note_whether_sender_has_moved(theirs.has_moved());
   if (theirs.is_being_timed()) subscription.sources->note_on_trial(leg, arrived);
   subscription.heard.has_same_last_packet.set(subscription.repacketiser->has_same_last_packet());
   if (!subscription.repacketiser->has_wrong_format(leg)) return Verdict::taken;

@@ -121,10 +121,18 @@ bool Repacketiser::is_in_sequence(Leg leg, const wire::RtpHeader& header) {
     const std::int64_t ticks = std::abs(ticks_between(last->header, header));
     // No packet holds less than a sample, and hardly any less than a quarter of one of our packets of video.
     const std::int64_t most = raster_ ? 4 * cadence_.packets_in(ticks / 90 * 1ms + 1ms) + kMostTouched : ticks;
-    if (steps > most + 1) return false;
+    if (steps > most + 1 && !is_on_its_grid(leg, ticks)) return false;
   }
   last = {header, arrival_};
   return true;
+}
+
+// Packets of one size return to their grid only after as many wraps as bring back their sequence numbers too. So a
+// packet on the grid with another sequence number is no replay.
+bool Repacketiser::is_on_its_grid(Leg leg, std::int64_t ticks) const {
+  const FormatProof& proof = proofs_[leg];
+  return proof.is_proved && !proof.size_varies && ticks > 0 &&
+         ticks % static_cast<std::int64_t>(proof.proved_size / their_unit_bytes_) == 0;
 }
 
 bool Repacketiser::has_same_last_packet() const {
@@ -169,6 +177,7 @@ bool Repacketiser::bears_out(Leg leg, const wire::RtpPacket& rtp) {
   const bool goes_on = follows(proof, rtp.header);
   const bool has_new_size = rtp.payload.size() != proof.proved_size && !(proof.size_varies && goes_on);
   proof.is_wrong = !proof.is_proved && is_next;
+  if (is_next && !goes_on) clock_.note_break();
   if (!proof.is_proved && is_same_sender && !is_next && !dialect_.is_presumed()) {
     if (passed_over_.size() == kMostPassedOver) passed_over_.erase(passed_over_.begin());
     passed_over_.push_back({leg, proof});

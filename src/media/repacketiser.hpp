@@ -87,6 +87,7 @@ class Repacketiser {
 
   void change_shift(Duration shift);
   bool is_in_sequence(Leg leg, const wire::RtpHeader& header);
+  bool is_on_its_grid(Leg leg, std::int64_t ticks) const;
   bool follows(const FormatProof& proof, const wire::RtpHeader& next) const;
   void release_if_followed(Leg leg, const wire::RtpHeader& next);
   void release_passed_over(const wire::RtpHeader& next);

@@ -19,6 +19,8 @@ constexpr Duration kRivalTimeout = 2s;
 /// Until a new pair of sources has lasted this long, the pair before it may take the stream back.
 constexpr Duration kProvedAfter = 1s;
 constexpr Duration kBanLasts = 10s;
+constexpr Duration kLeastStop = 2ms;
+constexpr int kMostMissed = 1024;
 
 Duration picture_time(const Cadence& cadence) {
   return cadence.is_video() ? time_of(cadence.stamp(cadence.packets_per_frame())) - ShowTime{} : 0ns;
@@ -39,7 +41,18 @@ SourceFilter::SourceFilter(const Stream& stream, Duration latency)
 bool SourceFilter::takes(const Packet& packet, const Arrivals& playable) {
   if (chosen_[packet.leg] != packet.source && !consider(packet, playable)) return false;
   if (chosen_[other(packet.leg)] || last_stranger_) compare(packet);
-  return chosen_[packet.leg] == packet.source;
+  if (chosen_[packet.leg] != packet.source) return false;
+  sequences_[packet.leg] = packet.sequence;
+  return true;
+}
+
+/// Whether a foreign source that is new on its leg goes on with the sequence of the other leg, which has just stopped.
+/// They have no packet in common to compare, but a second sender would have drawn its own sequence (RFC 3550, 5.1).
+bool SourceFilter::carries_on(const Packet& packet, const Arrivals& playable) const {
+  const std::optional<std::uint16_t> last = sequences_[other(packet.leg)];
+  if (!packet.sequence || !last || chosen_[packet.leg] || banned_[packet.leg] || has_rival_) return false;
+  const auto ahead = static_cast<std::uint16_t>(*packet.sequence - *last);
+  return ahead >= 2 && ahead <= kMostMissed && packet.arrived - last_heard(other(packet.leg), playable) >= kLeastStop;
 }
 
 bool SourceFilter::has_address(wire::Ipv4 address) const {
@@ -82,7 +95,8 @@ bool SourceFilter::consider(const Packet& packet, const Arrivals& playable) {
   if (!first || first->ssrc != packet.source.ssrc) return true;
   PerLeg<wire::Ipv4> addresses{first->address, first->address};
   addresses[leg] = packet.source.address;
-  if (begins_with_it || fixed_[leg] != wire::Ipv4{} || packet.port == pairing_port(addresses))
+  if (begins_with_it || fixed_[leg] != wire::Ipv4{} || packet.port == pairing_port(addresses) ||
+      carries_on(packet, playable))
     choose(leg, packet.source, now);
   return true;
 }

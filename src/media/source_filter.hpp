@@ -36,7 +36,8 @@ class SourceFilter {
     std::uint64_t key = 0;  ///< equal in the two copies of a packet
     Bytes content;
     LocalTime arrived;
-    std::uint16_t port = 0;  ///< that it came from, if its sender is one of ours
+    std::uint16_t port = 0;                   ///< that it came from, if its sender is one of ours
+    std::optional<std::uint16_t> sequence{};  ///< if it is not
   };
 
   /// When each leg last brought a packet that could be played.
@@ -68,6 +69,7 @@ class SourceFilter {
   };
 
   bool consider(const Packet& packet, const Arrivals& playable);
+  bool carries_on(const Packet& packet, const Arrivals& playable) const;
   bool may_take_over(LocalTime now, LocalTime last_heard);
   LocalTime last_heard(Leg leg, const Arrivals& playable) const;
   void choose(Leg leg, Source source, LocalTime now);
@@ -79,6 +81,7 @@ class SourceFilter {
   PerLeg<wire::Ipv4> fixed_;  ///< by the show or the SDP
   PerLeg<std::optional<Source>> chosen_;
   PerLeg<LocalTime> chosen_at_;
+  PerLeg<std::optional<std::uint16_t>> sequences_;  ///< of the chosen sources' last packets
   Leg newer_ = Leg::blue;                 ///< whose source was chosen last, and so gives way if the legs differ
   PerLeg<std::optional<Source>> proved_;  ///< the last pair that agreed
   PerLeg<std::optional<Ban>> banned_;

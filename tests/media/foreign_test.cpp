@@ -52,6 +52,17 @@ TEST_F(Foreign, ACopyFromOneTimestampWrapAgoIsNotPlayedAmongTheSendersPackets) {
   for (const auto& [stamp, value] : heard()) ASSERT_EQ(value, stamp);
 }
 
+TEST_F(Foreign, AJumpOfTheSequenceNumberAloneLosesNothing) {
+  play({96, 24, kOffset});
+  for (int n = 0; n < 300; ++n) {
+    std::vector<std::uint8_t> bytes = packet(48 * n, 48);
+    store_be(&bytes[2], static_cast<std::uint16_t>(n < 100 ? n : n + 20'000));
+    bench.deliver(captured(48 * n + 48), Leg::red, stream, bytes);
+  }
+  bench.run_until(captured(48 * 301));
+  EXPECT_EQ(heard().size(), 299 * 48);
+}
+
 TEST_F(Foreign, WhatIsLostBeforeTheFirstPacketOfAStreamThatHasBeenJoinedIsAGap) {
   stream = stream_of(9, AudioFormat{1});
   stream.id |= kForeignBit;

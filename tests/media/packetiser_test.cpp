@@ -164,5 +164,13 @@ TEST(Sender, ThatStallsOnceForLessThanItsLatencySkipsNothing) {
 
 TEST(Cadence, AClockFromBefore1970WaitsForTheFirstPicture) { EXPECT_EQ(Cadence(VideoFormat{}).first_from({-5000}), 0); }
 
+// Open: see tests/bugs/renumbered-camera-leaves-the-grid.
+TEST(ARenumberedCamera, DISABLED_StampsItsFramesOnTheGridOfShowTime) {
+  const Packetiser camera({.format = VideoFormat{64, 36, 50, 1}});
+  std::array<std::uint8_t, 1500> buffer{};
+  camera.begin(0, buffer, {.total = 7ms}, {});
+  EXPECT_EQ(load_be<std::uint32_t>(&buffer[4]) % (90'000 / 50), 0);
+}
+
 }  // namespace
 }  // namespace corvane::media

@@ -39,5 +39,20 @@ TEST(SourceFilter, ALateLegIsTakenAtOnceOnlyIfItsPortNamesBothOfTheSendersAddres
   }
 }
 
+TEST(SourceFilter, AForeignLegThatBeginsAsTheOtherDiesIsTakenIfItGoesOnWithItsSequence) {
+  for (const int jump : {0, 20'000}) {
+    SourceFilter filter(Stream{}, 4ms);
+    SourceFilter::Arrivals playable;
+    for (std::uint32_t packet = 0; packet < 590; ++packet) {
+      const Leg leg = packet < 500 ? Leg::red : Leg::blue;
+      const LocalTime now = LocalTime{} + 1ms * packet;
+      const auto sequence = static_cast<std::uint16_t>(leg == Leg::red ? packet : packet + jump);
+      const bool taken = filter.takes({leg, {{leg == Leg::red ? 1u : 2u}, 7}, packet, {}, now, 0, sequence}, playable);
+      ASSERT_EQ(taken, packet < 500 || (packet > 500 && jump == 0)) << jump << " " << packet;
+      if (taken) playable[leg] = now;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace corvane::media

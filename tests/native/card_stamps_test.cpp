@@ -220,6 +220,9 @@ class Host : private timing::Transmitter {
     return seen;
   }
 
+  std::int8_t log_request_interval = -3;  ///< that the master allows
+  int requests = 0;
+
  private:
   static constexpr Duration kCable = 500ns;
   static ShowTime true_time(TrueTime at) { return {EmulatedCard::kUtc + at.ns}; }
@@ -251,12 +254,14 @@ class Host : private timing::Transmitter {
     request_.reset();
     clock_.run({now_.ns});
     if (!request_) return;
+    ++requests;
     const TrueTime asked = now_;
     clock_.on_departure(port_of(leg), timing::ticket_of(ptp::Type::delay_req, request_->sequence),
                         stamp(leg, asked, false));
     hear(leg,
          {.type = ptp::Type::delay_resp,
           .sequence = request_->sequence,
+          .log_interval = log_request_interval,
           .timestamp = true_time(asked + kCable),
           .target = request_->source},
          {now_.ns});
@@ -291,6 +296,14 @@ TEST(CardsThatHideAMicrosecond, GiveHoldoverAndNoLock) {
 
 TEST(TheKernelsStamps, AreUnderABoundThatAllowsForAllThatTheyMayHide) {
   EXPECT_EQ(Host({}).states(-3), std::set{LockState::unlocked});
+}
+
+// Open: see tests/bugs/delay-reqs-come-too-fast.
+TEST(AMasterThatAllowsOneDelayReqASecond, DISABLED_GetsNoMoreFromALockedClock) {
+  Host host({Driver::precise, Driver::precise});
+  host.log_request_interval = 0;
+  EXPECT_EQ(host.states(-3), std::set{LockState::locked});
+  EXPECT_LE(host.requests, 2 * 45);
 }
 
 TEST(ASyncOnceASecond, GivesASteadyHoldover) {

@@ -1,0 +1,13 @@
+# Delay_Reqs come too fast, and a renumbered camera leaves the grid (open)
+
+**Seen.** A master that allows one Delay_Req a second gets eight. A camera's timestamps are off ST 2110-10's grid by its renumbering.
+
+**Found by.** The list of known bugs (KB90).
+
+**Cause.** A link is measured only by whole exchanges. Frames are on the grid of the camera's own count, and receivers find a frame by taking the renumbering off again.
+
+**Fix.** None yet. One exchange a second was tried: the clock then goes back and forth between locked and holdover. The link's model must take a Sync by itself first. Nothing was tried for the camera: frames on the other grid need a new field in each packet, which older receivers could not place.
+
+**Cost.** None.
+
+**Test.** `delay-reqs-come-too-fast` and `renumbered-camera-leaves-the-grid`, which are expected to fail.
