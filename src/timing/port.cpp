@@ -23,6 +23,9 @@ constexpr std::size_t kCrowd = 8;
 /// Relays do not take turns, so on a large segment only the first few devices offer to be one.
 constexpr std::ptrdiff_t kMostRelays = 32;
 
+/// Measuring a backup doubles the messages that every clock of a segment hears.
+constexpr std::size_t kMostToPrepare = 64;
+
 std::ptrdiff_t clocks_ahead(const Settings& settings, const PortSettings& port) {
   return std::ranges::count_if(port.cabling, [&](const Cabling& to) { return to.to < settings.identity; });
 }
@@ -179,7 +182,7 @@ bool Port::believe(Neighbour& from, const ptp::Message& message, const Extension
     if (crowded_ && !serving()) {
       // A crowd must not challenge a newcomer all at once. Its master does so, and stops serving if it is convinced.
       Neighbour* master = master_.neighbour;
-      const bool relay = &from != master && master_fails(arrived);
+      const bool relay = &from != master && (master_fails(arrived) || (prepares_for_takeover() && is_backup(from)));
       if (!from.is_proven(life) && master && master->serves() && displaced(master) && !relay) return false;
     } else if (!from.is_proven(life) && std::ranges::any_of(neighbours_, displaced)) {
       // A follower's next Delay_Req will prove it unasked.
@@ -352,11 +355,39 @@ bool Port::is_better_relay(const Neighbour& one, const Neighbour& other, LocalTi
   return precedes(one.claim(), one.identity().clock, other.claim(), other.identity().clock);
 }
 
+/// Behind transparent switches, followers would otherwise first measure a backup as it takes over, and lose the lock.
+bool Port::prepares_for_takeover() const {
+  const PortSettings& port = settings_.ports[id_];
+  return port.switches_between > 0 && port.cabling.size() <= kMostToPrepare &&
+         settings_.profile.election == ElectionKind::show && master_.neighbour &&
+         leads_with_quorum(*master_.neighbour) && master_.neighbour->link().could_give_a_lock();
+}
+
+bool Port::is_backup(const Neighbour& neighbour) const {
+  return &neighbour != master_.neighbour &&
+         have_one_role(neighbour.identity().clock, master_.neighbour->identity().clock);
+}
+
+/// One backup serves beside the leader, as a relay does, and every follower measures both. True when this port is to
+/// serve.
+bool Port::decide_backup(LocalTime now) {
+  Neighbour* best = nullptr;
+  for (const auto& other : neighbours_) {
+    if (!is_backup(*other) || !other->announces(now)) continue;
+    if (!best || other->identity().clock < best->identity().clock) best = other.get();
+  }
+  const bool serves = settings_.role == ClockRole::candidate && has_good_time_ &&
+                      (!best || settings_.identity < best->identity().clock);
+  follow_relay(serves ? nullptr : best, now);
+  return serves;
+}
+
 /// While the master fails, the best of its followers serves the rest, and one that still has a good time comes first.
 /// Even a poor one gives them an accurate link, which keeps their sample clocks together: see SampleClockSync.
 /// All go on measuring the master too, and so see it recover. True when this port is to serve.
 bool Port::decide_relay(LocalTime now) {
   const bool failing = master_fails(now);
+  if (!failing && prepares_for_takeover()) return decide_backup(now);
   // A relay's Announces may arrive while all its Syncs are lost.
   if (Link* link = relay_.neighbour ? &relay_.neighbour->link() : nullptr) {
     const LocalTime last = std::max(relay_.since, link->last_exchange().value_or(relay_.since));
@@ -373,11 +404,14 @@ bool Port::decide_relay(LocalTime now) {
   // A clock that could relay measures the one that it yields to, which may not hear this side of the segment either.
   const bool rival = best && yields_to(*best) && (may_relay_ || best->claim().reign.id != writer_.claim().reign.id);
   const bool needed = best && (!has_good_time_ || rival);
-  if (Neighbour* relay = needed ? best : nullptr; relay != relay_.neighbour) {
-    relay_.follow(relay, now);
-    if (relay) relay->link().reputation().resume();
-  }
+  follow_relay(needed ? best : nullptr, now);
   return failing && !outranked && may_relay_ && (has_good_time_ || lacks_course(*master_.neighbour, now));
+}
+
+void Port::follow_relay(Neighbour* relay, LocalTime now) {
+  if (relay == relay_.neighbour) return;
+  relay_.follow(relay, now);
+  if (relay) relay->link().reputation().resume();
 }
 
 void Port::dispatch(PortEvent event) {

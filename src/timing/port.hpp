@@ -16,6 +16,9 @@
 
 namespace corvane::timing {
 
+/// The top bits of our clocks' identities give their roles.
+constexpr bool have_one_role(ClockIdentity one, ClockIdentity other) { return one >> 48 == other >> 48; }
+
 /// What a message or a stamp changed.
 struct News {
   Neighbour* from = nullptr;
@@ -117,7 +120,11 @@ class Port {
   std::optional<Surplus> surplus_to(ClockIdentity clock, LocalTime now) const;
   bool master_fails(LocalTime now) const;
   bool is_better_relay(const Neighbour& one, const Neighbour& other, LocalTime now) const;
+  bool prepares_for_takeover() const;
+  bool is_backup(const Neighbour& neighbour) const;
+  bool decide_backup(LocalTime now);
   bool decide_relay(LocalTime now);
+  void follow_relay(Neighbour* relay, LocalTime now);
   void dispatch(PortEvent event);
   void announce(LocalTime now);
   bool may_accept(const Neighbour& neighbour, LocalTime now) const;

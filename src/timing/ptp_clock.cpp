@@ -62,7 +62,7 @@ bool has_another_switch(const Settings& settings, std::span<const Port> ports, L
   for (PortId id = 0; id < ports.size(); ++id) {
     const PortSettings& place = settings.ports[id];
     const auto is_other = [&](const auto& it) {
-      const bool is_a_switch = it->identity().clock >> 48 == place.far_clock >> 48;  // those bits give the role
+      const bool is_a_switch = have_one_role(it->identity().clock, place.far_clock);
       return is_a_switch && it->identity().clock != place.far_clock && it->answers(now);
     };
     if (place.switches_between == 0 && std::ranges::any_of(ports[id].neighbours(), is_other)) return true;

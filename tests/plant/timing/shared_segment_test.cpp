@@ -40,6 +40,17 @@ Rehearsal failover_after_a_longer_trunk() {
           options};
 }
 
+TEST(ATakeoverOnASegment, CostsNoLockSinceTheBackupHasBeenMeasured) {
+  for (const int at_ms : {6000, 6040, 6080}) {
+    const Rehearsal run(plant(), fmt::format(R"(
+      duration = "9s"
+      event = [{{ at = "{}ms", do = "power-off", node = "gm1" }}])",
+                                             at_ms));
+    for (const char* amplifier : {"amp-1", "amp-4"})
+      EXPECT_TRUE(stayed(run, amplifier, LockState::locked, 5s, 9s)) << amplifier << at_ms;
+  }
+}
+
 TEST(AWitness, ThatRelaysBeyondALongerTrunkStillGivesTheBackupItsQuorum) {
   const Rehearsal run = failover_after_a_longer_trunk();
   EXPECT_TRUE(stayed(run, "amp-1", LockState::locked, 20s, 24s));
