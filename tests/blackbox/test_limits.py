@@ -199,3 +199,31 @@ def test_and_keeps_that_lock(tmp_path):
     run = night(tmp_path, silent_towers(), 60, '{ at = "8s", do = "delay", link = "*", traffic = "timing", by = "2ms" }',
                 '{ at = "20s", do = "accept-cable", node = "*" }')
     assert not broken(run) and run.report["all_locked_at_end"]
+
+
+def drifting_apart(folder, show):
+    """The wedge's timing is cut while its sound still comes, and it warms."""
+    return night(folder, show.replace('to = "amp"', 'to = ["amp", "wedge"]'), 24,
+                 '{ at = "4s", for = "14s", do = "cut", node = "wedge", traffic = "timing" }',
+                 '{ at = "5s", do = "heat", node = "wedge", ppm = 5, ramp = "11s" }')
+
+
+def test_an_output_with_sound_but_no_time_plays_marked_and_comes_back_into_line_or_else_is_a_gap(tmp_path):
+    played = drifting_apart(tmp_path / "played", GIG)
+    muted = drifting_apart(tmp_path / "muted", GIG.replace('"amplifier",', '"amplifier", mute_when_unlocked = true,'))
+    for run in played, muted:
+        run.assert_holds("play", "gaps", "align", "slew")
+        assert states(run, "wedge", 22) == {"locked"}
+    assert played.report["echo_s"] > 1 and played.report["gaps_true"] == 0
+    assert muted.report["echo_s"] == 0 and muted.report["gaps_true"] > 10_000
+
+
+def test_a_clock_that_is_an_hour_out_steps_only_when_it_is_told_to(tmp_path):
+    show = PLAIN.replace('"amplifier",', '"amplifier", voter = false,')
+    apart = ('{ at = "4s", for = "8s", do = "cut", node = "amp" }',
+             '{ at = "4s", for = "1s", do = "power-off", node = "*", except = "amp", clock_error = "1h" }')
+    slewing = night(tmp_path / "slewing", show, 20, *apart)
+    assert slewing.report["largest_step_ns"] < 1000 and states(slewing, "amp", 13) == {"unlocked"}
+    told = night(tmp_path / "told", show, 20, *apart, '{ at = "15s", do = "set-clock", node = "amp" }')
+    told.assert_holds("time", "slew")
+    assert states(told, "amp", 17) == {"locked"}
