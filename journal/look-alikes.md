@@ -93,3 +93,25 @@ These arguments have had no independent check.
 | A delay both ways costs a deep plant its lock early | **Now so in every plant,** since a lock under it can be false. |
 | A plant that never had a controller does not lock with a zone off | **Now so with every zone on too,** for the same reason. |
 | A takeover costs the lock while a device is off, behind transparent switches or under `kernel` stamps; so does jitter | **The safe answer.** A device that is off looks like one that is locked to the old leader beyond a cut, until its warrant ends. In the other cases the bound really is over 500 ns. Measuring the backup beforehand through transparent switches could shorten that loss, and was not tried. |
+
+## Tried since
+
+These have had no independent check either. A healthy plant that follows the manual must lock, so `holdover` is no answer where the other run is that plant.
+
+**A delay in an overstated length.** Two fixes were built, and neither was kept. The figures are the share of a quiet 10 s for which devices were locked.
+
+| The bound covers the whole round trip | Club | Towers | With 1,000 m declared |
+|---|---|---|---|
+| never, as now | 90% | 91% | 10 m with 9 µs one way locks, 4.5 µs out |
+| always, until it is accepted | 37% | 11% | |
+| if that is 5% shorter than declared | 90% | 91% | 9 µs gives `holdover`, but 9.7 µs locks, 4.8 µs out. A sound 900 m has no lock |
+
+So any rule that locks a sound long cable locks some delay. The same holds for the allowance for `kernel` stamps, which was not run.
+
+**An island that goes back wholly to an earlier show** has every file, disk and message of that show's healthy night. Only the other half could yield, by always needing most of the first voters. An added backup would then never lock after the first grandmaster died. That was not built.
+
+**Unlocked outputs.** A rack whose timing is cut while its sound arrives cannot keep both `play` and `align`. `test_an_output_with_sound_but_no_time_*` runs both answers. By default it echoes, marked, and comes back into line. With `mute_when_unlocked` it never echoes, and loses over 10 s of packets that were delivered. The default stays.
+
+**`set-clock`.** A clock that is an hour out cannot both slew and lock again that night. `test_a_clock_that_is_an_hour_out_*` runs both. It slews unless the crew says otherwise. If the order were refused, they would restart the rack, which steps the clock too and costs sound.
+
+**A takeover behind transparent switches** [is mended](bugs/bug-takeover-on-a-segment-cost-the-lock.md) for up to 64 clocks. One from two edges of other makers' switches was not tried.
