@@ -65,6 +65,14 @@ TEST_F(ARackWithNoController, PlaysItsFileOnAFirstNightAndPlaysOnWhenAController
   EXPECT_TRUE(played_throughout(run, "amp"));
 }
 
+TEST_F(ARackWithNoController, ThatMissedTheFirstControllersVisitPlaysOnWhenANeighbourRestarts) {
+  const Rehearsal run = play(R"({ at = "0s", for = "3s", do = "power-off", node = "control" },
+    { at = "2.5s", for = "5.5s", do = "cut", node = "amp", traffic = "control" },
+    { at = "7.5s", do = "power-off", node = "control" }, { at = "10s", for = "0.3s", do = "power-off", node = "wedge" })");
+  EXPECT_TRUE(played_throughout(run, "amp"));
+  EXPECT_EQ(withheld(run), 0u);
+}
+
 TEST_F(ARackWithNoController, ThatIsPlayingItsFileFailsOverToASenderThatAControllerHasTold) {
   start_with("backup.toml", {kGuest[0], kGuest[1], {R"(to = "amp")", R"(to = "amp", backup = "dj")"}});
   const Rehearsal run = play(R"({ at = "0s", for = "5s", do = "power-off", node = "control" },
