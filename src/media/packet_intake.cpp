@@ -118,7 +118,10 @@ Verdict PacketIntake::on_datagram(Leg leg, const wire::Datagram& datagram, Local
     refuse(subscription, datagram.payload, arrived);
     return Verdict::unwanted;
   }
-  if (!opened->renumbering.age && !own.age) subscription.settled_shift = shift;
+  // A packet that was on its way while both ends jumped far says nothing of where outputs sound.
+  if (subscription.settled_shift != shift && !opened->renumbering.age && !own.age && copy.margin > 0ns &&
+      !copy.is_stray(clock_.now())) [[unlikely]]
+    subscription.settled_shift = shift;
   copy.unsettled = is_unsettled(opened->renumbering, own, subscription.settled_shift);
   if (copy.unsettled) [[unlikely]] {
     copy.just_parted = subscription.settled_shift && has_just_parted(opened->renumbering, own);

@@ -353,5 +353,17 @@ TEST(ARenumbering, ThatComesWithAReceiversFirstShowTimeKeepsNoOutputWaiting) {
   }
 }
 
+TEST_F(TwoTimes, ASilentOutputBeginsAtOnceThoughAPacketWasOnItsWayAsBothEndsJumpedFarAndThenALittle) {
+  bench.run_until(bench.sent(300));
+  bench.renumbering = 283ms;
+  send(300, 301, 0ms);
+  bench.run_until(bench.sent(303));
+  bench.renumbering = 290ms;
+  sender_renumbered = 303;
+  send(304, 400, 290ms);
+  bench.run_until(bench.sent(410));
+  EXPECT_EQ(lateness().size(), 96);
+}
+
 }  // namespace
 }  // namespace corvane::media
