@@ -103,5 +103,15 @@ TEST_F(CatchingUp, ButDoesForOneThatRemovesItsRoute) {
   EXPECT_THAT(sounded_within(500ms), ElementsAre());
 }
 
+TEST_F(CatchingUp, ItBeginsWithTheLastSceneThoughAnEarlierOneWaitsForARackThatIsOff) {
+  save_scenes(3);
+  ASSERT_EQ(ask(SaveScene{"pair", {}, std::vector{add(0, 0, 5), add(1, 0, 5)}}).outcome, Outcome::acknowledged);
+  model.node(0).power_off();
+  model.node(1).power_off();
+  ask(RecallScene{"pair"});
+  miss_scenes_and_start_with_the_controller();
+  EXPECT_THAT(sounded_within(3s), ElementsAre(Feeds{stereo(0, 3)}));
+}
+
 }  // namespace
 }  // namespace corvane::control::test

@@ -96,7 +96,11 @@ bool SceneTimer::is_ready(const Scene& scene, LocalTime now) const {
 
 bool SceneTimer::awaits_only_time() const {
   const auto is_live = [&](Uid receiver) { return mirrors_.at(receiver).is_live(); };
-  return !scenes_.empty() && (std::ranges::all_of(scenes_.front().receivers, is_live) || armed_at(scenes_.front()));
+  const auto is_starting = [&](Uid receiver) { return is_live(receiver) && has_yet_to_play(mirrors_.at(receiver)); };
+  return std::ranges::any_of(scenes_, [&](const Scene& it) {
+    if (&it != &scenes_.front()) return std::ranges::any_of(it.receivers, is_starting) && armed_at(it);
+    return std::ranges::all_of(it.receivers, is_live) || armed_at(it);
+  });
 }
 
 /// The sample of an earlier try or an earlier leader, at any receiver that took it.
@@ -114,8 +118,17 @@ std::vector<SceneTimer::Started> SceneTimer::run(std::optional<ShowTime> time, L
   std::vector<Started> started;
   if (!time) return started;
   if (!roll_call_ends_) roll_call_ends_ = std::max(now, addresses_by_.value_or(now)) + kLongestRollCall;
-  for (; !scenes_.empty() && is_ready(scenes_.front(), now); scenes_.pop_front()) {
+  const auto is_missed_by_a_starting_rack = [&](const Scene& scene) {
+    const auto is_starting = [&](Uid it) { return mirrors_.at(it).is_live() && has_yet_to_play(mirrors_.at(it)); };
+    const auto armed = std::ranges::any_of(scene.receivers, is_starting) ? armed_at(scene) : std::nullopt;
+    return armed && media::time_of(*armed) <= *time;
+  };
+  for (; !scenes_.empty(); scenes_.pop_front()) {
     const Scene& scene = scenes_.front();
+    // Others have played a later scene, so this one's sample no longer matters.
+    const bool is_overtaken = scene.is_inherited && media::time_of(scene.at) <= *time &&
+                              std::any_of(scenes_.begin() + 1, scenes_.end(), is_missed_by_a_starting_rack);
+    if (!is_ready(scene, is_overtaken ? *roll_call_ends_ : now)) break;
     Started& its = started.emplace_back(Started{scene.request, scene.digest, {}, scene.receivers});
     media::SampleTime at = scene.at;
     if (scene.is_movable) {
