@@ -58,19 +58,17 @@ Fresh seeds, each run once. Any change to control or timing changes what happens
 | 550001632 | A box was started with another show's file, and then joined a show founded afresh. It kept its old table, and took no version until the fork ended, probably as that had a higher number |
 | 550006023 | The checker's: a gain rose in the very turn in which its route's later end was made ready |
 | 5520062 | The checker's: a rack followed its sender to an apply's latency, on the right sample |
-| 6100200 | The checker's, probably: both ends were renumbered within one run of packets |
-| 553000088 | The checker's, probably: a box that was added again had no table, and played its version's file |
 | 5160 | The checker's, probably: a box took a new place after a reset |
 | 550004497 | The swarm drew a file that moves a cable |
 | 551001441 | A route lost 343 packets after its rack was renumbered by 178 ms |
 
-Not traced, of the worst kinds: 8600380, 550001106, 550003710, 550004416 and 550006440 (a route; each after lost stores, the last three with two stores), 550004244 (`ack`) and 550005989 (`gaps`).
-From the last batch: 553000133, 553000263, 553000517 and 553000713 (a route; at least three with two stores), 553000425 (a polarity was undone as a fork between two stores ended), 553000199 (a latency) and 553000492 (`ack`).
+[Most of the worst kinds were traced later](mixed-nights-traced.md). 550001106 and 550003710 had passed by then, and 553000263 was not looked at.
+In 553000425 a polarity was undone as a fork between two stores ended.
 The rest were reported silences, echoes of 21 to 30 µs, lost locks and requests that stayed pending. 550001273 was a false lock, which has a page of its own.
 
 ## Ten thousand more
 
-`--mixed` from 560000000, at `8059e3f0`, each run once: 62 failed, and none by a false lock. None is traced, so some may be the checker's.
+`--mixed` from 560000000, at `8059e3f0`, each run once: 62 failed, and none by a false lock. Those about routes, levels, packets and gaps are [traced](mixed-nights-traced.md).
 
 | First complaint | Seeds |
 |---|---|
