@@ -143,6 +143,14 @@ def test_a_controller_that_leads_again_has_forgotten_what_it_had_staged(alone):
     assert staged["sender_id"] == client.resource("senders", "keys")["id"]
 
 
+def test_what_was_only_staged_is_read_from_etcd_by_the_next_leader(alone):
+    _, etcd, api, client = alone
+    told = client.patch("wedge-2:5", client.connection_to("keys", {"mode": None}))
+    assert told.status == 200
+    lose_the_lead(etcd, api)
+    assert client.get(client.path("receivers", "wedge-2:5") + "/staged") == told.json
+
+
 def test_a_change_that_needs_a_read_first_is_not_called_refused_when_no_controller_answers(tmp_path):
     with held_port() as holder:
         nobody = ("--controller", url_of(holder), "--wait", 0)
