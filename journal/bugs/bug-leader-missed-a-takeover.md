@@ -9,6 +9,7 @@
 **Fix.** When a receiver shows another leader's session, the entries that are older than its table are dropped, with those behind them but for mutes. Each receiver that fell silent during the cut counts as never heard.
 The keepers vouch for a version only while most are in reach. The end of a fork puts the mirrors of absent receivers in doubt. A leader that is cut off refuses no scene as unknown.
 
-**Cost.** Those requests end `unavailable`, even if they were for other outputs. So can requests that an empty store has queued, if show time has gone back.
+**Cost.** Those requests end `unavailable`, even if they were for other outputs. So can those that a new store queued before it heard any device, if show time has gone back.
+The first fix also dropped its later ones, as an independent test found: `ALostStore.KeepsANewPatch*`.
 
 **Test.** `ALeaderThatMissedATakeover.*`, `ALeaderWithARival.Drops*` and `.RefusesNoScene*`, `EndedFork.KeepsTheMute*`.

@@ -54,6 +54,14 @@ Wording wording_of(Kind kind) {
       return {"store", Cause::duplicate, "A second controller is running, with a store of its own",
               "It lacks this controller's log and its pending requests.",
               "Stop one of the two, or give both the same etcd."};
+    case Kind::wrong_file:
+      return {"file", Cause::other_show, "The boxes have another show than the controller's file",
+              "They play on, and cannot be patched.",
+              "Start the controller with their show's file. To give them this show instead, run `corvane show keep`."};
+    case Kind::removed_unheard:
+      return {"removed", Cause::node_lost, "A removed receiver may be playing on",
+              "It has not heard of its removal, so that stays pending.",
+              "Restore contact with it. If it is off, run `corvane show apply FILE --switched-off NAME`."};
     case Kind::recording:
       return {"recording", Cause::disk, "The take has ended early at {}",
               "Its outputs play on, and what was recorded is kept.",
@@ -116,8 +124,7 @@ void find_control_trouble(const show::Show& show, const Survey& survey, std::vec
     }
     alarm.title = fmt::format(fmt::runtime(words.title),
                               alarm.nodes.empty() ? "a node that is not in the show" : some_names(show, alarm.nodes));
-    const bool drops =
-        words.cause == Cause::not_understood || words.cause == Cause::other_show || words.cause == Cause::wrong_key;
+    const bool drops = troubles.front()->kind <= Kind::settings_not_understood;
     const std::string detail = drops ? counted(dropped, "message") + " dropped" : troubles.front()->detail;
     alarm.advice = detail.empty() ? words.advice : fmt::format("{}. {}", detail, words.advice);
     alarms.push_back(std::move(alarm));

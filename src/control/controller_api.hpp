@@ -168,14 +168,16 @@ struct Trouble {
     settings_not_understood,
     duplicate,  ///< a second box claims the node's place
     disk,
-    input,         ///< a sender cannot read the file of a stream
-    recording,     ///< a recorder's take has ended early
-    take_loss,     ///< a recorder's take lacks sound, or its disk has stalled
-    rival,         ///< a receiver goes on refusing packets beside a stream that it plays
-    forged,        ///< a receiver has had two different copies of one packet
-    fork,          ///< a box runs a version of the show that the controller's does not include
-    keeper,        ///< a keeper of the show was given no disk
-    second_store,  ///< another controller is running on a store of its own
+    input,            ///< a sender cannot read the file of a stream
+    recording,        ///< a recorder's take has ended early
+    take_loss,        ///< a recorder's take lacks sound, or its disk has stalled
+    rival,            ///< a receiver goes on refusing packets beside a stream that it plays
+    forged,           ///< a receiver has had two different copies of one packet
+    fork,             ///< a box runs a version of the show that the controller's does not include
+    keeper,           ///< a keeper of the show was given no disk
+    second_store,     ///< another controller is running on a store of its own
+    wrong_file,       ///< the store is empty, and most boxes have another show than the controller's file
+    removed_unheard,  ///< a receiver that has been removed may be playing on
   };
 
   Kind kind = Kind::other_protocol;

@@ -71,6 +71,8 @@ class ALeaderWithARival : public testing::Test {
 class ALeaderThatMissedATakeover : public ALeaderWithARival {
  protected:
   ALeaderThatMissedATakeover() {
+    desk(0).submit({"first", "crew", Patch{{add(2, 4, 1)}}});
+    model.run_for(1s);
     model.controller(0).cut = {true, true};
     model.run_for(6s);
   }
@@ -130,6 +132,19 @@ TEST_F(ALeaderWithARival, DoubtsARackBeyondASplitThoughItHearsAllKeepers) {
 TEST_F(ALeaderWithARival, RefusesNoSceneThatARackBeyondASplitMayHaveGained) {
   expect_doubt_beyond_a_split({1, 2, 3, model.controller(0).id});
   EXPECT_EQ(desk(0).submit({"recall", "crew", RecallScene{"act"}}).outcome, Outcome::unavailable);
+}
+
+TEST_F(ALeaderWithARival, NorOneThatWasAskedForAsTheSplitBegan) {
+  const std::set<NodeId> far{0, model.controller(1).id};
+  model.is_lost = [&](const Model::Datagram& it) { return far.contains(it.from) != far.contains(it.to); };
+  const Request recall{"recall", "crew", RecallScene{"act"}};
+  desk(0).submit(recall);
+  model.run_for(10s);
+  EXPECT_EQ(desk(0).submit(recall).outcome, Outcome::pending);
+  model.controller(1).power_off();
+  model.is_lost = {};
+  for (int tries = 0; tries < 5; ++tries) desk(0).submit(recall), model.run_for(1s);
+  EXPECT_EQ(desk(0).submit(recall).outcome, Outcome::refused);
 }
 
 TEST_F(ALeaderWithARival, DropsWhatItTookWhileCutOffIfThatHasPatchedTheRackSince) {

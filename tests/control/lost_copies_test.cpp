@@ -124,5 +124,57 @@ TEST_F(ALostStore, RunsNoSecondTryAfterARestartAtARackThatTheFirstLeftOut) {
   EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
 }
 
+TEST_F(ALostStore, EndsARecallOnceTheCrewHasFollowedItsAdviceOnADeadRack) {
+  save_for_rack_0();
+  model.node(1).power_off();
+  reboot_with(model.controller(), {});
+  model.run_for(5s);
+  Request recall = request(RecallScene{"act"});
+  recall.ticket = desk().ticket();
+  const Reply waiting = ask(recall, 2s);
+  ASSERT_EQ(waiting.outcome, Outcome::pending);
+
+  const Blob file = model.edited_file([](Plant& plant) {
+    plant.devices[1].removed = true;
+    plant.devices[1].outputs = 0;
+    plant.devices[1].feeds.clear();
+  });
+  const Reply removal = ask(ApplyShow{.file = file, .may_remove = {rack(1)}}, 3s);
+  EXPECT_EQ(outcome_after(0s, waiting), Outcome::superseded);
+  EXPECT_THAT(removal.reason, HasSubstr("--switched-off rack-1"));
+  EXPECT_THAT(desk().troubles(), testing::ElementsAre(testing::Field(&Trouble::detail, HasSubstr("rack-1"))));
+  ask(ApplyShow{.switched_off = {rack(1)}}, 3s);
+  EXPECT_EQ(outcome_after(0s, removal), Outcome::acknowledged);
+  EXPECT_THAT(desk().troubles(), testing::IsEmpty());
+}
+
+TEST_F(ALostStore, KeepsANewPatchForAnAbsentRackThoughShowTimeHasGoneBack) {
+  ASSERT_EQ(ask(add(0, 0, 1)).outcome, Outcome::acknowledged);
+  model.refounded_by -= 37s;
+  model.node(0).cut = {true, true};
+  reboot_with(model.controller(), {});
+  model.run_for(5s);
+  const Reply waiting = ask(add(0, 0, 2));
+  model.node(0).cut = {};
+  model.node(0).reboot();
+  EXPECT_EQ(outcome_after(3s, waiting), Outcome::acknowledged);
+}
+
+TEST_F(ALostStore, DISABLED_MakesNoForkOfAnApplyThatOnlyAbsentBoxesHave) {
+  const Contents store = model.store().contents;
+  const Contents disk = model.node(2).disk.contents;
+  model.node(1).power_off();
+  ASSERT_EQ(ask(ApplyShow{}, 5s).outcome, Outcome::acknowledged);
+  for (const NodeId away : {0, 3}) model.node(away).cut = {true, true};
+  reboot_with(model.controller(), store);
+  reboot_with(model.node(2), disk);
+  model.node(1).power_on();
+  model.run_for(5s);
+  ask(ApplyShow{}, 5s);
+  for (const NodeId away : {0, 3}) model.node(away).cut = {};
+  model.run_for(5s);
+  EXPECT_THAT(desk().forks(), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace corvane::control::test

@@ -141,8 +141,9 @@ void Model::Node::power_on() {
   const Plant& plant = model_.plant_;
   const std::optional<RealShow>& real = model_.real_;
   if (id < plant.devices.size()) {
-    box.emplace(ShowClientSettings{key_store.ring().box, false, real ? real->boxes[id] : settings_of(plant, id)},
-                model_.random_.next(), box_outlet_);
+    std::optional<NodeSettings> file = real ? real->boxes[id] : settings_of(plant, id);
+    if (real && !real->boxes_have_files) file.reset();
+    box.emplace(ShowClientSettings{key_store.ring().box, false, file}, model_.random_.next(), box_outlet_);
     box->set_controllers(model_.controllers_);
     start_agent();
     return;
@@ -157,12 +158,12 @@ void Model::Node::power_on() {
 }
 
 void Model::Node::start_agent() {
-  agent_uid_ = box->settings().value().uid;
+  agent_uid_ = box->settings() ? box->settings()->uid : model_.real().boxes[id].uid;
   agent.emplace(route_settings(), model_.random_.next(), static_cast<Outlet&>(*this), static_cast<Playout&>(*this));
 }
 
 RouteClientSettings Model::Node::route_settings() const {
-  const NodeSettings& it = box->settings().value();
+  const NodeSettings& it = box->settings() ? *box->settings() : model_.real().boxes[id];
   return {it.uid, model_.controllers_, it.outputs, it.file_routes, it.show, box->is_saved() ? it.show.version : 0};
 }
 

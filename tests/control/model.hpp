@@ -43,6 +43,7 @@ class Model {
   struct RealShow {
     ControllerSettings controller;
     std::vector<NodeSettings> boxes{};
+    bool boxes_have_files = true;
   };
   explicit Model(RealShow real);
   ~Model();
@@ -56,6 +57,8 @@ class Model {
   Node& controller(std::size_t which = 0) { return *nodes_[plant_.devices.size() + which]; }
   Storage& store() { return store_; }
   Plant& plant() { return plant_; }
+  /// What the nodes are given at their next power-up.
+  RealShow& real() { return real_.value(); }
 
   /// A file to apply, or to start a controller with.
   Blob edited_file(const std::function<void(Plant&)>& edit);

@@ -335,6 +335,20 @@ TEST_F(HalfDone, IsSupersededForWhoeverAsksIfItsPatchIsRefused) {
   }
 }
 
+TEST_F(HalfDone, IsInTheLogOnceItIsSuperseded) {
+  lock();
+  ASSERT_EQ(plant.until_final([&] { return submit(plant.desk(), steps); }).outcome, Outcome::superseded);
+  const control::LogEntry last = plant.desk().log(0, 100).back();
+  EXPECT_EQ(last.id, "sheet");
+  EXPECT_EQ(last.outcome, Outcome::superseded);
+}
+
+TEST_F(HalfDone, HasItsEditLoggedWithWhatThatWaitsForNow) {
+  plant.model.node(0).disk.full = true;
+  plant.model.run_for(2s);
+  EXPECT_THAT(plant.desk().log(0, 1).at(0).reason, HasSubstr("wedge: the disk is full"));
+}
+
 TEST_F(HalfDone, IsFinishedWithoutItsClient) {
   leave_it();
   EXPECT_THAT(plant.desk().reply("sheet").value(), IsAcknowledged());
@@ -353,6 +367,13 @@ TEST_F(HalfDone, IsFinishedAfterARestart) {
   EXPECT_EQ(on_its_output(), "mics");
 }
 
+TEST_F(HalfDone, DISABLED_HasAnOutcomeThoughTheStoreIsLost) {
+  restart(Contents{});
+  plant.model.run_for(3s);
+  leave_it();
+  EXPECT_TRUE(plant.desk().reply("sheet").has_value());
+}
+
 TEST_F(HalfDone, IsFinishedThoughAnotherRackWasPatchedFirst) {
   ASSERT_THAT(plant.ask(Patch{{{Verb::add, "wedge", 0, "mics", 0, 1}}}), IsAcknowledged());
   leave_it();
@@ -365,6 +386,7 @@ TEST_F(HalfDone, IsNotFinishedOverSomebodysLaterWorkAndSaysSo) {
   leave_it();
   EXPECT_EQ(on_its_output(), "mix");
   EXPECT_THAT(plant.desk().reply("sheet").value().reason, testing::HasSubstr("would undo a later change"));
+  EXPECT_EQ(plant.desk().log(0, 100).back().id, "sheet");
   EXPECT_EQ(submit(plant.desk(), steps).outcome, Outcome::superseded);
 }
 
@@ -380,7 +402,7 @@ TEST_F(HalfDone, IsNotFinishedByAnOldStoreThatLacksTheLaterWork) {
 
 TEST(ASheet, ForAnInstalledPlantThatIsOffOutlivesARestart) {
   RunningPlant plant(parsed(kGig));
-  plant.model.learns_addresses = true;
+  plant.model.real().controller.sends_beacons = true;
   const auto restart = [&](bool is_plant_on) {
     for (NodeId id = 0; id < plant.model.controller().id; ++id) plant.model.node(id).cut = {!is_plant_on, !is_plant_on};
     plant.model.controller().reboot();

@@ -261,6 +261,7 @@ LocalTime Controller::lead() {
   }
   if (!term_) return next;
 
+  term_->receivers().note_rival(rivals_->has_rival(now_()) || rivals_->has_just_lost_rival(now_()));
   if (rivals_->has_just_lost_rival(now_())) term_->receivers().note_lost_rival(now_());
   next = std::min(next, term_->run(rivals_->state() == Rivals::State::working, !rivals_->is_alone(), now_()));
   follow_term();
@@ -380,7 +381,14 @@ std::vector<ArmedChange> Controller::armed() const {
 }
 
 std::vector<LogEntry> Controller::log(std::uint64_t after, std::size_t most) const {
-  return term_ ? term_->log().list(after, most) : std::vector<LogEntry>{};
+  if (!term_) return {};
+  std::vector<LogEntry> lines = term_->log().list(after, most);
+  for (LogEntry& line : lines) {
+    // The log has only what an apply waited for at first.
+    if (line.outcome != Outcome::pending || line.reason.empty()) continue;
+    if (const std::optional<Reply> reply = term_->reply(line.id, now_())) line.reason = reply->reason;
+  }
+  return lines;
 }
 
 const Member* Controller::member_at(NodeId node) const {

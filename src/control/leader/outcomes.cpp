@@ -186,6 +186,14 @@ void Outcomes::on_recorded(RequestKey request, std::uint64_t digest, Reply reply
   if (entry.is_half_done) supersede_if_refused(reply);
   entry.reply = std::move(reply);
   entry.receivers.clear();
+  list_if_half_done(found);
+}
+
+/// A request that was turned away has changed the show all the same, so it belongs in the crew's log.
+void Outcomes::list_if_half_done(const Found& found) {
+  const Entry& entry = *found.entry;
+  if (found.log != &refused_ || !entry.is_half_done || entry.reply.outcome != Outcome::superseded) return;
+  accepted_.add({entry.reply, entry.time, entry.who, entry.what, entry.digest});
 }
 
 Outcomes::Found Outcomes::find_open(Key key) {
@@ -418,7 +426,9 @@ bool Outcomes::awaits_witness(Key key, const Entry& entry, LocalTime now) {
   bool is_queued = false;
   for (const auto& [uid, mirror] : receivers_.mirrors()) {
     const bool has_entry = mirror.mailbox().find(key.first, key.second) != nullptr;
-    if (has_entry && mirror.is_responsive(now)) {
+    // The leader of another store may be running the request at a receiver that has gone over to it.
+    const bool may_run_it = entry.reply.order == 0 && receivers_.may_be_with_a_rival(mirror, now);
+    if (has_entry && (mirror.is_responsive(now) || may_run_it)) {
       watched_.insert(key);
       return true;
     }
@@ -456,6 +466,7 @@ void Outcomes::conclude(Key key, const Found& found) {
   entry.receivers.clear();
   entry.awaits_all = entry.awaits_keepers = entry.may_have_run = false;
   ticketed_.erase(key);
+  list_if_half_done(found);
 }
 
 void Outcomes::give_up(const Found& found, std::string reason) {

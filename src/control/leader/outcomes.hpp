@@ -91,6 +91,7 @@ class Outcomes final : public Receivers::Listener {
   bool awaits_witness(Key key, const Entry& entry, LocalTime now);
   void review(Key key, LocalTime now);
   void conclude(Key key, const Found& found);
+  void list_if_half_done(const Found& found);
   void give_up(const Found& found, std::string reason);
 
   Receivers& receivers_;

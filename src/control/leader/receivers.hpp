@@ -66,6 +66,13 @@ class Receivers {
   /// It is cut off too from then until it hears the receivers that are silent meanwhile.
   void note_lost_rival(LocalTime now);
   bool is_cut_off() const { return is_cut_off_; }
+  /// Whether a controller with another store is running, or has just fallen silent.
+  void note_rival(bool has_rival) { has_rival_ = has_rival; }
+  bool may_be_with_a_rival(const Mirror& mirror, LocalTime now) const {
+    return !mirror.device().removed &&
+           ((has_rival_ && mirror.link().reachable(now) && mirror.link().status()->disk_trouble.empty()) ||
+            (is_cut_off_ && mirror.may_have_changed_leader()));
+  }
   /// Whether that receiver may hold more than its mirror.
   bool may_have_more(const Mirror& mirror) const {
     return mirror.may_have_more() || (is_cut_off_ && mirror.may_have_changed_leader());
@@ -163,6 +170,7 @@ class Receivers {
   std::uint64_t file_ = 0;  ///< see proto::Op
   bool is_founded_ = false;
   bool is_cut_off_ = false;
+  bool has_rival_ = false;
   bool has_lost_contact_ = false;  ///< with a receiver, while cut off, since the store last proved old
   LocalTime contact_review_at_;
   std::set<Uid> beyond_a_split_;  ///< these may be with a controller that has another store

@@ -42,15 +42,16 @@ StoredShow stored_show(const proto::ShowVersion& version) {
           version.has_accepted() ? std::optional(media::SampleTime{version.accepted()}) : std::nullopt};
 }
 
-/// Whether most boxes in reach that have a file have another show's. Those that `show` does not name count only if
-/// no other is heard, since they may be a neighbour's.
+/// Whether most boxes in reach have another show, by their files or else by their disks. Those that `show` does not
+/// name count only if no other is heard, since they may be a neighbour's.
 bool is_outvoted(Uid show, const BoxDirectory& boxes, LocalTime now) {
   std::optional<int> members;
   std::optional<int> strangers;
   for (const auto& [holder, box] : boxes.all()) {
     if (!box.is_in_reach(now)) continue;
     std::optional<int>& lead = box.member ? members : strangers;
-    lead = lead.value_or(0) + (box.report.file_show() == 0 ? 0 : box.report.file_show() == show ? 1 : -1);
+    const Uid its = box.report.file_show() != 0 ? box.report.file_show() : box.runs().uid;
+    lead = lead.value_or(0) + (its == 0 ? 0 : its == show ? 1 : -1);
   }
   return members.value_or(strangers.value_or(0)) < 0;
 }
@@ -584,6 +585,17 @@ std::vector<Fork> ShowLeader::forks(LocalTime now) const {
 
 std::vector<Trouble> ShowLeader::troubles(LocalTime now) const {
   std::vector<Trouble> troubles;
+  if (!is_founded() && boxes_.has_listened(now) && is_outvoted(first_.uid, boxes_, now))
+    troubles.push_back({Trouble::Kind::wrong_file, {}, 1});
+  const std::string wait = applies_.removal_waits_for(register_.running().version().request(), now);
+  for (const auto& [uid, streams] : applies_.leaving()) {
+    const Box* box = boxes_.box_of(uid);
+    const Member* member = boxes_.member(uid);
+    if (!member || !boxes_.has_listened(now) || (box && box->is_in_reach(now)) || !wait.starts_with(member->name + ':'))
+      continue;
+    troubles.push_back({Trouble::Kind::removed_unheard, {}, 1, "It is " + member->name});
+    break;
+  }
   for (const Fork& fork : forks(now)) {
     const std::string detail = fork.show.document.empty() ? "No node that has a copy of that version can be reached"
                                : fork.is_preferred        ? "More boxes run that version than the controller's"

@@ -1,0 +1,52 @@
+// A controller with an empty store and another show's file, among boxes that have only their disks.
+#include "patch_files/running_plant.hpp"
+
+namespace corvane::patch_files::test {
+namespace {
+
+show::Show show_named(std::string_view name) {
+  return parsed(fmt::format(R"(
+    name = "{}"
+    switch = [{{ name = "core" }}]
+    grandmaster = [{{ name = "gm", switch = "core" }}]
+    controller = [{{ name = "control", switch = "core" }}]
+    device = [{{ name = ["a", "b", "c"], kind = "stage-box", switch = "core", keeper = true, outputs = 2 }}])",
+                            name));
+}
+
+class AnotherShowsFile : public testing::Test, public RunningPlant {
+ protected:
+  AnotherShowsFile() : RunningPlant(show_named("Tour")) {
+    model.real().boxes_have_files = false;
+    for (NodeId id = 0; id < model.controller().id; ++id) model.node(id).reboot();
+    start_controller(RunningPlant(show_named("Second leg")).model.real().controller);
+  }
+  void start_controller(control::ControllerSettings settings) {
+    model.controller().power_off();
+    model.store().contents.clear();
+    settings.uid = right_file.uid;  // the model's boxes hear no beacons
+    model.real().controller = std::move(settings);
+    model.controller().power_on();
+    model.run_for(5s);
+  }
+  std::string show_of_a_box() { return model.node(0).box.value().settings()->show_name; }
+
+  const control::ControllerSettings right_file = model.real().controller;
+};
+
+TEST_F(AnotherShowsFile, LeavesTheBoxesTheirShow) {
+  EXPECT_EQ(show_of_a_box(), "Tour");
+  start_controller(right_file);
+  EXPECT_THAT(apply(show_named("Tour")), IsAcknowledged());
+}
+
+TEST_F(AnotherShowsFile, TakesThemOnceTheCrewSaysSo) {
+  const control::Request patch{"patch", "crew", control::Patch{{{control::Verb::remove, "a"}}}};
+  EXPECT_THAT(desk().submit(patch).reason, testing::HasSubstr("`corvane show keep`"));
+  ask(control::ApplyShow{.kind = control::ApplyShow::Kind::keep});
+  model.run_for(2s);
+  EXPECT_EQ(show_of_a_box(), "Second leg");
+}
+
+}  // namespace
+}  // namespace corvane::patch_files::test
