@@ -174,10 +174,13 @@ class Claim {
     if (media::is_foreign(stream)) return true;
     const NodeId sender = cables_of(context_, context_.show.streams[stream].sender, request_.closed);
     if (surely_has_other_id(context_, stream, sender, box_.node, wait())) return false;
-    return box_.arriving.empty() || std::ranges::all_of(kLegs, [&](Leg leg) {
-             const auto times = box_.arriving.find({port_of(leg), stream});
-             return times != box_.arriving.end() && intersects(times->second, wait());
-           });
+    const auto legs = std::ranges::count_if(kLegs, [&](Leg leg) {
+      const auto times = box_.arriving.find({port_of(leg), stream});
+      return times != box_.arriving.end() && intersects(times->second, wait());
+    });
+    // A rig takes files that nobody foresaw, and the witness does not know a stream by the groups that those give it.
+    const bool may_be_unseen = box_.arriving.empty() || context_.report.manifest.world != "sim";
+    return legs == std::ssize(kLegs) || (legs == 0 && may_be_unseen);
   }
 
   /// Whether nothing can have made the receiver join the feed's stream before this request.

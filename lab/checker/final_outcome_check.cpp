@@ -145,6 +145,27 @@ bool has_cause(const CheckContext& context, const Rack& rack, const Request& req
                        may_have_changed_leader(context, rack.node, wait));
 }
 
+/// A superseded request may have had its turn, but not once a later one has been acknowledged there.
+void judge_late_turn(CheckContext& context, NodeId receiver, const Request& request) {
+  for (const auto& each : context.table_steps[receiver]) {
+    const TrueTime at = each.first;
+    const control::TableChange& step = each.second;
+    if (step.key != request.head.request || step.cause != control::TableCause::took || !step.done ||
+        at <= request.closed)
+      continue;
+    const auto meanwhile = [&](TrueTime loss) { return request.first_asked < loss && loss < at; };
+    const auto is_later = [&](const Request& it) {
+      return changes_outputs(it) && it.first_asked > request.accepted && it.is_acknowledged() && it.closed < at &&
+             it.settled.contains(receiver);
+    };
+    if (std::ranges::any_of(store_losses(context), meanwhile) ||
+        std::ranges::none_of(context.requests.all(), is_later) || cables_of(context, receiver, at) != receiver)
+      continue;
+    context.report[Promise::ack].add(
+        {at, context.name(receiver), fmt::format("took request {} after it had been superseded", request.reply.order)});
+  }
+}
+
 /// The receivers that had a receipt of the request by `said`. Empty for an apply, whose outcome any keeper may hold.
 std::set<NodeId> receivers_of(const CheckContext& context, evidence::NameKey request, TrueTime said) {
   std::set<NodeId> receivers;
@@ -176,6 +197,7 @@ void judge_supersessions(CheckContext& context, const Rack& rack) {
   for (const Request& request : context.requests.all()) {
     const auto settled = request.settled.find(rack.node);
     if (settled == request.settled.end() || settled->second.outcome != Outcome::superseded) continue;
+    judge_late_turn(context, rack.node, request);
     if (!changes_outputs(request) || has_cause(context, rack, request)) continue;
     context.report[Promise::ack].add(
         {request.closed, context.name(rack.node),

@@ -93,6 +93,7 @@ void PortBank::deliver(platform::Node& node, PortRange ports, TrueTime now) {
 void PortBank::deliver_in_place(platform::Node& node, PortId port, Bytes frame, TrueTime arrives, TrueTime due) {
   if (next_in_[port] <= due || !carrier_news_.empty()) deliver(node, {port, static_cast<PortId>(port + 1)}, due);
   inboxes_[port].count_taken();
+  if (arrivals_) arrivals_->note(port, frame);
   node.on_frame(port, frame, oscillator_.read(arrives));
 }
 

@@ -29,7 +29,7 @@ class PortBank final : public platform::Ports, public recording::DiscardCounter 
   /// Makes room now, on every port, for bursts of this many frames.
   void reserve(std::size_t frames);
 
-  /// It allocates, so it is for the sim alone.
+  /// It allocates, so it is not for the wall clock.
   void witness_arrivals() { arrivals_.emplace(backplane_); }
 
   PortId count() const override { return static_cast<PortId>(next_in_.size()); }

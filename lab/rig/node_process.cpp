@@ -215,6 +215,7 @@ class Life final : physics::Surroundings, FrameSink {
         spare_heap_(kit.spare_heap),
         chassis_(show, sources, measured_spec(show, briefing, start.power_up), *this, evidence_, frames_) {
     chassis_.ports().reserve(briefing.frames / chassis_.ports().count());
+    if (lockstep_ && is_device_) chassis_.ports().witness_arrivals();
     if (briefing.timing_slots) timing_ = std::make_unique<TimingBatch>(*briefing.timing_slots);
     const show::Node& node = show.nodes[briefing.node];
     control::ControllerApi* desk = nullptr;

@@ -2,7 +2,7 @@
 
 import pytest
 from forgery import SECOND, Forgery
-from live import eventually, running, sleep
+from live import IN_LOCKSTEP, eventually, running, sleep
 from patching import ask
 from product import Run, as_file
 from test_check_exemptions import NEEDLESS, TWO_DESKS, excused
@@ -13,6 +13,7 @@ from test_check_steps import UNASKED, WIDER, assert_caught, receiver_of_another_
 from test_check_versions import APPLY, CLICK, WAITING_SWAP, WITH_GUEST, ended_at
 
 EMPTY = ', disk = "empty"'
+CUE = add(11, "dj", ', in = "1s"', node="wedge")  # The checker reads the boxes' dates only in a night that needs them.
 FORCED = APPLY.replace("}", ", switched_off = true }")
 
 
@@ -143,24 +144,23 @@ def test_a_step_that_was_made_before_a_lost_disk_may_not_be_made_again_after_a_l
     assert_caught(receiver_of_another_night(tmp_path, asked, [*asked, add(9, "click")], [(3, 3), (4, 4), (9, 3)]), UNASKED)
 
 
-def test_the_date_of_a_refused_try_does_not_let_a_box_take_it(tmp_path):
-    lock = crew(3, "set-outputs", ', node = "amp", output = 1, channels = 1, locked = true')
-    unlock = lock.replace("3s", "5s").replace("true", "false")
-    forged = receiver_of_another_night(
-        tmp_path, [lock, add(4, "dj"), unlock, add(6, "click")], [lock, add(4, "dj"), unlock, add(6, "dj")], [(at, at) for at in (3, 4, 5, 6)])
-    refused, taken = id_at(forged, 4), id_at(forged, 6)
-    forged.remove("conductor", forged.find("conductor", "told", 4, 5))
-    forged.remove("amp", [step for step in forged.find("amp", "table-step") if step[4] == refused])
-    for record in forged.records("control"):
-        if record[1] in ("request", "reply") and record[2] == refused:
-            record[2] = taken
-    next(step for step in forged.find("amp", "table-step", 6) if step[4] == taken)[7] -= 2 * 48_000
+def test_nor_may_a_superseded_step_that_was_never_made(tmp_path):
+    away = off(3, 5, "amp", EMPTY)
+    asked, played = [away, add(4, "click"), add(5, "dj")], [away, add(5, "dj"), add(12, "click")]
+    forged = receiver_of_another_night(tmp_path, asked, played, [(5, 5), (12, 4)])
+    assert_caught(forged, "took request 1 after it had been superseded")
+
+
+def test_the_date_of_a_try_does_not_let_a_box_take_it_before_it_was_sent(tmp_path):
+    forged = receiver_of_another_night(tmp_path, [add(8, "click"), CUE], [add(5, "click"), CUE], [(5, 8)])
+    next(step for step in forged.find("amp", "table-step", 5) if step[2] == "took")[7] += 3 * 48_000
     assert_caught(forged, UNASKED)
 
 
 def test_a_blank_box_may_not_play_its_versions_file_while_a_copy_of_its_table_survives(tmp_path):
     restart = off(6, 0.5, "amp", EMPTY)
-    forged, plain = night(tmp_path / "asked", add(4, "click"), restart), night(tmp_path / "plain", restart)
+    forged = night(tmp_path / "asked", add(4, "click"), restart)
+    plain = night(tmp_path / "plain", crew(4, "remove-route", ', node = "amp", output = 1'), restart, add(9, "mix"))
     after = [each for each in plain.records("amp") if each[0] >= 6.2 * SECOND and (each[1] != "table-step" or each[3] == 0)]
     forged.records("amp")[:] = [each for each in forged.records("amp") if each[0] < 6.2 * SECOND] + after
     assert_caught(forged, UNASKED)
@@ -213,3 +213,18 @@ def test_an_unforeseen_stream_owes_a_report_of_its_second_packet(tmp_path):
     for offset, length in (0, 48), (96, samples - 96):
         forged.add("amp", runs[-1][0], *first[1:8], length, first[9] + offset, first[10] + offset, *first[11:])
     assert "gaps" in forged.check().report["violations"]
+
+
+# ---- Real processes
+
+
+@pytest.mark.parametrize("cables", ["sockets", "memory"])
+def test_in_lockstep_an_acknowledged_stream_must_have_come_in_on_both_networks(tmp_path, cables):
+    with running("up", as_file(SHOW, tmp_path / "show.toml"), "--out", tmp_path / "out", "--cables", cables, rig=IN_LOCKSTEP) as plant:
+        eventually(plant.is_playing)
+        ask(plant, "route", "add", "click", "amp:1")
+        run = Run(tmp_path / "out", *plant.interrupt(), "")
+    run.assert_holds("ack")
+    forged = Forgery(run, tmp_path)
+    forged.remove("amp", [each for each in forged.find("amp", "arriving") if each[2] == 1])
+    assert_caught(forged, "click had not come in on both networks")

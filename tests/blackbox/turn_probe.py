@@ -75,8 +75,9 @@ CONTROL = r"src/(control|timing|show)/|src/platform/joins|lab/fabric/(?!switch|h
 CONTROL += r"|src/media/receiver|Device::(follow_|publish_senders|run_herald)"
 MEDIA = r"Player::(on_datagram|run)|MediaEngine::(run|play)|Switch::forward_multicast"
 
-# A modelled port's queue grows to hold a backlog. The frame pool may grow only for a long delay or a long freeze.
-QUEUES = r"lab/physics/timed_queue"
+# A modelled port's queue grows to hold a backlog, and its list of flows to hold them all.
+# The frame pool may grow only for a long delay or a long freeze.
+QUEUES = r"lab/physics/(timed_queue|arrivals)"
 FAULT_MODELS = r"lab/physics/(cable.cpp|link_faults|frame_pool)|Chassis::obey"
 
 RIG = Rules(
