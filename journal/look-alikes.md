@@ -115,3 +115,5 @@ So any rule that locks a sound long cable locks some delay. The same holds for t
 **`set-clock`.** A clock that is an hour out cannot both slew and lock again that night. `test_a_clock_that_is_an_hour_out_*` runs both. It slews unless the crew says otherwise. If the order were refused, they would restart the rack, which steps the clock too and costs sound.
 
 **A takeover behind transparent switches** [is mended](bugs/bug-takeover-on-a-segment-cost-the-lock.md) for up to 64 clocks. One from two edges of other makers' switches was not tried.
+
+**Locked clocks 1.64 ms apart, in 10,000 mixed nights,** were those of `--mixed --replay 560001937`. The crew gave `declare-off` on one side of a cut while voters ran on the other. That looks just like voters that are off, which is why it takes an order. The checker's excuse is right, and the swarm now lists such nights apart.
