@@ -16,6 +16,9 @@
 before then leaves that alone. If that is all its outputs, it ends `superseded`; otherwise it acts on the rest, and is `pending` until the next mute or unmute there.
 Copies are counted for each life of a rack. A leader always sends its own unmutes early, so they do not rest on the two clocks agreeing.
 
-**Cost.** One field in `EarlyMutes`, and one more datagram for each rack that is unmuted.
+A second test found that an unmute which was still waiting acted again at the next leader, over a later mute. It is now dated by when the rack first heard it.
+A waiting *mute* that was taken back does act again then. It has had no outcome, and silence is the safe side.
+
+**Cost.** Two fields in `EarlyMutes`, and one more datagram for each rack that is unmuted.
 
 **Test.** `leaderless_mutes_test.cpp`, and `test_a_standbys_mute_reaches_outputs_that_its_file_lacks`.

@@ -1,5 +1,7 @@
 #include "venue/listener.hpp"
 
+#include <algorithm>
+
 #include "show/identity.hpp"
 #include "venue/message.hpp"
 #include "venue/probe_port.hpp"
@@ -67,6 +69,12 @@ void overhear(Bytes frame, Observations& seen) {
   const std::optional<wire::Datagram> datagram = wire::peek_udp(frame);
   if (!datagram) return overhear_igmp(frame, seen);
   if (datagram->destination.port != kProbePort) overhear_ptp(datagram->payload, seen);
+}
+
+std::uint8_t free_domain(const Observations& seen, std::uint8_t domain) {
+  const auto has_it = [&](const auto& each) { return each.second.domain == domain; };
+  for (int tried = 0; tried < 128 && std::ranges::any_of(seen.masters, has_it); ++tried) domain = (domain + 1) % 128;
+  return domain;
 }
 
 }  // namespace corvane::venue

@@ -1,5 +1,6 @@
 #include "venue/responder.hpp"
 
+#include "venue/listener.hpp"
 #include "venue/test_sync.hpp"
 #include "wire/classify.hpp"
 #include "wire/ptp.hpp"
@@ -21,7 +22,8 @@ void answer_ptp(const ProbePort& port, Leg leg, const wire::Datagram& datagram) 
   port.send(Station::everybody(), kProbePort, 0, answer.bytes());
 }
 
-void answer_frame(const ProbePort& port, Leg leg, Bytes frame) {
+void answer_frame(const ProbePort& port, Leg leg, Bytes frame, Observations& seen) {
+  overhear(frame, seen);
   const std::optional<wire::Datagram> datagram = wire::peek_udp(frame);
   if (!datagram || source_mac(frame).is_group()) return;
   if (datagram->destination.port != kProbePort) return answer_ptp(port, leg, *datagram);
@@ -40,14 +42,18 @@ void answer_frame(const ProbePort& port, Leg leg, Bytes frame) {
     answer.kind = probe;
     port.send(Station::group(test_group(asked->group)), kProbePort, 0, answer.bytes());
   } else if (asked->kind == send_sync || asked->kind == send_follow_up) {
-    send_test_ptp(port, *asked, kFromResponder);
+    Message order = *asked;
+    order.group = free_domain(seen, static_cast<std::uint8_t>(order.group));
+    send_test_ptp(port, order, kFromResponder);
   }
 }
 
 }  // namespace
 
 void respond(PerLeg<ProbePort>& ports, const std::function<bool()>& stop) {
-  while (!stop()) receive_for(ports, 100ms, [&](Leg leg, Bytes frame) { answer_frame(ports[leg], leg, frame); });
+  PerLeg<Observations> seen;
+  while (!stop())
+    receive_for(ports, 100ms, [&](Leg leg, Bytes frame) { answer_frame(ports[leg], leg, frame, seen[leg]); });
 }
 
 }  // namespace corvane::venue

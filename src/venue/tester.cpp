@@ -108,11 +108,7 @@ class Tester {
 
   /// No clock follows a Sync that has no Announce. Even so, it is sent only in a domain where no master is heard.
   void try_ptp(Leg leg) {
-    const auto is_used = [&](std::uint8_t domain) {
-      return std::ranges::any_of(seen_[leg].masters, [&](const auto& each) { return each.second.domain == domain; });
-    };
-    std::uint8_t domain = settings_.domain();
-    for (int tried = 0; tried < 128 && is_used(domain); ++tried) domain = (domain + 1) % 128;
+    const std::uint8_t domain = free_domain(seen_[leg], settings_.domain());
     for (int round = 0; round < (passage(leg) == PtpPassage::blocked ? kPtpTakes / kRound : kRepeats); ++round) {
       if (!responders_[leg]) return;
       const std::uint32_t sequence = take_tags(1);

@@ -1,6 +1,7 @@
 """`corvane network-test`, on kernel bridges that are set up rightly and wrongly. Red and blue often differ, to save time."""
 
 import json
+import re
 import sys
 
 import pytest
@@ -131,6 +132,18 @@ def test_ptp_fails_if_it_passes_only_towards_the_responder(site):
     found = site.test()
     for leg in LEGS:
         found.assert_is("ptp", leg, "fail", "does not get through")
+
+
+def test_the_responder_keeps_out_of_the_domain_of_a_master_that_only_it_hears(site):
+    start_ptp4l(site.hall.add_machine("house", 3), "aes67", ("red",), logAnnounceInterval=-1).await_line("assuming the grand master")
+    deaf = "table bridge t { chain c { type filter hook forward priority 0; oifname near-red udp dport 319-320 drop; }; }"
+    site.hall.run("/usr/sbin/nft", "-f", "-", input=deaf, check=True)
+    watch = "type filter hook egress device red priority 0; udp dport 319 @th,96,8 0 counter; udp dport 319 @th,96,8 1 counter"
+    site.far.run("/usr/sbin/nft", "-f", "-", input=f"table netdev sent {{ chain c {{ {watch}; }}; }}", check=True)
+    site.respond()
+    site.test()
+    in_its_domain, in_the_next = re.findall(r"packets (\d+)", site.far.run("/usr/sbin/nft", "list", "ruleset").stdout)
+    assert int(in_its_domain) == 0 and int(in_the_next) > 0
 
 
 def test_a_load_is_announced_and_tells_priority_queues_from_a_single_queue(site):

@@ -68,6 +68,21 @@ TEST_F(Leaderless, ARetryOfAnUnmuteDoesNotLiftALaterMute) {
   EXPECT_TRUE(is_muted());
 }
 
+TEST_F(Leaderless, AnUnmuteThatHasActedDoesNotActAgainAtTheNextLeader) {
+  lose_the_store();
+  const Request unmute = request(mute(0));
+  send(request(mute(1)));
+  send(unmute);
+  send(request(mute(1)));
+  model.controller().reboot();
+  model.on_tick = [&] { ASSERT_TRUE(is_muted()); };
+  model.run_for(5s);
+  model.wiretap.clear();
+  EXPECT_EQ(ask(unmute).outcome, Outcome::superseded);
+  for (const Model::Datagram& datagram : std::vector(model.wiretap)) model.inject(datagram);
+  model.run_for(5s);
+}
+
 TEST_F(Leaderless, ARetryOfAMuteReachesARackThatHasRestarted) {
   lose_the_store();
   const Request waiting = request(mute(1));

@@ -39,6 +39,7 @@ proto::EarlyMutes mutes_for(const Mirror& mirror) {
         if (edit->value() == 0 && !each->second.inherited) unmuted_in_this_term[index] = true;
       }
     }
+    if (!mutes_any && early.unmuted_by_size() < kMostMutes) early.add_unmuted_by(op.request());
     if (!mutes_any) continue;
     proto::EarlyMutes::Mute& mute = *early.add_mutes();
     mute.set_request(op.request());

@@ -83,10 +83,18 @@ void OutputDriver::hear(const proto::EarlyMutes& early, const Status& status, co
       if (!outputs[index]) known.outputs[index] = false;
     }
   }
+  const auto is_fresh = [this](RequestKey request) { return first_heard(request) == LocalTime::never(); };
+  const bool are_later = std::ranges::all_of(early.unmuted_by(), is_fresh);
   for (auto& [request, mute] : early_mutes_) {
-    if (mute.is_held) take_away(mute.outputs, outputs_in(early.unmuted()));
+    if (mute.is_held && are_later) take_away(mute.outputs, outputs_in(early.unmuted()));
   }
   is_stale_ = true;
+}
+
+LocalTime OutputDriver::first_heard(RequestKey request) const {
+  const auto found = early_mutes_.lower_bound({request, 0});
+  const bool is_known = found != early_mutes_.end() && found->first.first == request && found->second.is_held;
+  return is_known ? found->second.heard : LocalTime::never();
 }
 
 void OutputDriver::note_invitation() {
@@ -110,12 +118,18 @@ LocalTime OutputDriver::drop_early_mutes(const Table& table, LocalTime now) {
       take_away(mute.outputs, std::exchange(mute.unmuted, {}));
       mute.lapses = LocalTime::never();
     }
-    const bool is_over = has_receipt(table, request, digest) || (lapses && std::ranges::count(mute.outputs, true) == 0);
+    // An unmute is remembered beyond its receipt, as the leader may still be naming it.
+    const bool is_empty = std::ranges::count(mute.outputs, true) == 0;
+    const bool is_over = (has_receipt(table, request, digest) && !(is_empty && mute.is_held)) || (lapses && is_empty);
     if (!is_over) next = std::min(next, mute.lapses);
     is_stale_ |= is_over || lapses;
     each = is_over ? early_mutes_.erase(each) : std::next(each);
   }
   return next;
+}
+
+bool OutputDriver::is_before(const EarlyMute& mute, const proto::Op& op, LocalTime accepted) const {
+  return mute.heard <= accepted && mute.heard < first_heard(op.request());
 }
 
 bool OutputDriver::is_overtaken(const proto::Op& op, LocalTime accepted) const {
@@ -126,7 +140,7 @@ bool OutputDriver::is_overtaken(const proto::Op& op, LocalTime accepted) const {
     mark(unmuted, edit.route().output(), edit.route().count());
   }
   for (const auto& [request, mute] : early_mutes_) {
-    if (mute.is_held && mute.heard > accepted) take_away(unmuted, mute.outputs);
+    if (mute.is_held && !is_before(mute, op, accepted)) take_away(unmuted, mute.outputs);
   }
   return !unmuted.empty() && std::ranges::count(unmuted, true) == 0;
 }
@@ -245,7 +259,7 @@ void OutputDriver::note_done(const Table& table, const proto::Op& op, LocalTime 
   if (const proto::Cue* cue = table.cue(op.request()); cue && op.has_at()) add_early_falls(table, *cue);
   for (const proto::Edit& edit : op.patch().edits()) {
     for (auto& [request, mute] : early_mutes_) {
-      if (sets(edit, Setting::mute) && edit.value() == 0 && mute.heard <= accepted)
+      if (sets(edit, Setting::mute) && edit.value() == 0 && is_before(mute, op, accepted))
         mark(mute.unmuted, edit.route().output(), edit.route().count());
     }
     if (!sets(edit, Setting::tone)) continue;

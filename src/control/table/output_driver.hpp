@@ -96,6 +96,9 @@ class OutputDriver {
 
   LocalTime drop_early_mutes(const Table& table, LocalTime now);
   void list_held_mutes();
+  /// When a controller that did not lead first sent the request, if one did.
+  LocalTime first_heard(RequestKey request) const;
+  bool is_before(const EarlyMute& mute, const proto::Op& op, LocalTime accepted) const;
   void add_early_falls(const Table& table, const proto::Cue& cue);
   void add_ceiling(std::size_t index, const proto::Output& wanted, media::OutputLevel asked, const Switcher& switcher,
                    LocalTime now);
