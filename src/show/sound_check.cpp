@@ -109,8 +109,14 @@ bool is_read_to_its_end(const RawFile& file, const SndfileHandle& sound) {
 bool is_cut_flac(const std::filesystem::path& path) {
   SndfileHandle sound(::open(path.c_str(), O_RDONLY | O_CLOEXEC), true);
   if ((sound.format() & SF_FORMAT_TYPEMASK) != SF_FORMAT_FLAC) return false;
-  std::vector<float> frame(sound.channels());
-  return sound.seek(sound.frames() - 1, SEEK_SET) < 0 || sound.readf(frame.data(), 1) != 1;
+  constexpr sf_count_t kFrames = 4096;
+  std::vector<float> samples(kFrames * sound.channels());
+  if (sound.seek(sound.frames() - 1, SEEK_SET) >= 0 && sound.readf(samples.data(), 1) == 1) return false;
+  // A seek also fails in a whole file that has a long tag.
+  SndfileHandle again(::open(path.c_str(), O_RDONLY | O_CLOEXEC), true);
+  sf_count_t left = sound.frames();
+  for (sf_count_t got = 1; got > 0; left -= got) got = again.readf(samples.data(), kFrames);
+  return left > 0;
 }
 
 Result<std::int64_t> check_sound(const std::filesystem::path& path, const SndfileHandle& sound) {

@@ -77,6 +77,14 @@ def test_a_compressed_file_that_is_shorter_than_it_says_is_refused(tmp_path, nam
     assert "cut off" in complaint(file)
 
 
+def test_a_whole_flac_with_a_long_tag_is_taken(tmp_path):
+    file = export(tmp_path / "a.flac")
+    length = 200_000
+    tag = b"ID3\3\0\0" + bytes(length >> by & 127 for by in (21, 14, 7, 0)) + b"TIT2\0\0\0\4\0\0\0cue".ljust(length, b"\0")
+    file.write_bytes(tag + file.read_bytes())
+    assert complaint(file) is None
+
+
 def test_an_mp3_within_a_wav_can_be_read_to_its_end(tmp_path):
     show = as_file(SHOW % export(tmp_path / "a.wav", "-c:a libmp3lame").name, tmp_path / "show.toml")
     night = as_file('duration = "1s"', tmp_path / "night.toml")
