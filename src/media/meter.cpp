@@ -1,7 +1,9 @@
 #include "media/meter.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cstdlib>
+#include <cstring>
 
 #include "media/packetiser.hpp"
 #include "media/raster.hpp"
@@ -18,14 +20,55 @@ std::uint32_t pixel_of(const std::uint8_t* group, bool second) {
   return byte(second ? 2 : 22) << 16 | byte(32) << 8 | byte(12);
 }
 
-void listen(Bytes content, std::size_t channels, std::size_t first_channel,
-            std::span<std::atomic<std::uint16_t>> peaks) {
+using Eight = std::int16_t __attribute__((vector_size(16)));
+using FourWide = std::uint32_t __attribute__((vector_size(16)));
+using EightUnsigned = std::uint16_t __attribute__((vector_size(16)));
+
+Eight larger(Eight one, Eight other) { return one > other ? one : other; }
+Eight smaller(Eight one, Eight other) { return one < other ? one : other; }
+
+/// The top 16 bits of eight samples, `step` bytes apart.
+Eight eight_at(const std::uint8_t* first, std::size_t step) {
+  // One load both begins the vector and clears it. Its second lane is then written over.
+  std::uint32_t head = 0;
+  std::memcpy(&head, first, sizeof head);
+  auto loaded = std::bit_cast<EightUnsigned>(FourWide{head});
+#pragma GCC unroll 8
+  for (int each = 1; each < 8; ++each) {
+    std::uint16_t bytes = 0;
+    std::memcpy(&bytes, first + each * step, sizeof bytes);
+    loaded[each] = bytes;
+  }
+  return std::bit_cast<Eight>(std::endian::native == std::endian::big ? loaded : loaded << 8 | loaded >> 8);
+}
+
+/// Eight at a time, or the meters of 1,024 outputs would add half to a turn.
+[[gnu::always_inline]] inline int peak_of(Bytes content, std::size_t at, std::size_t step) {
+  Eight highest{};
+  Eight lowest{};
+  const std::uint8_t* sample = content.data() + at;
+  const std::uint8_t* const end = content.data() + content.size();
+  for (const std::uint8_t* last = end - std::min(content.size(), 7 * step); sample < last; sample += 8 * step) {
+    const Eight samples = eight_at(sample, step);
+    highest = larger(highest, samples);
+    lowest = smaller(lowest, samples);
+  }
+  lowest = smaller(lowest, -highest);
+  lowest = smaller(lowest, __builtin_shufflevector(lowest, lowest, 4, 5, 6, 7, 4, 5, 6, 7));
+  lowest = smaller(lowest, __builtin_shufflevector(lowest, lowest, 2, 3, 2, 3, 4, 5, 6, 7));
+  lowest = smaller(lowest, __builtin_shufflevector(lowest, lowest, 1, 1, 2, 3, 4, 5, 6, 7));
+  int most = -lowest[0];
+  for (; sample < end; sample += step)
+    most = std::max(most, std::abs(static_cast<std::int16_t>(load_be<std::uint16_t>(sample))));
+  return most;
+}
+
+[[gnu::always_inline]] inline void listen(Bytes content, std::size_t channels, std::size_t first_channel,
+                                          std::span<std::atomic<std::uint16_t>> peaks) {
   const std::size_t frame_bytes = channels * kSampleBytes;
   std::size_t first = first_channel * kSampleBytes;
   for (auto& peak : peaks) {
-    int most = 0;
-    for (std::size_t at = first; at < content.size(); at += frame_bytes)
-      most = std::max(most, std::abs(static_cast<std::int16_t>(load_be<std::uint16_t>(&content[at]))));
+    const int most = peak_of(content, first, frame_bytes);
     if (most > peak.load(kRelaxed)) peak.store(static_cast<std::uint16_t>(most), kRelaxed);
     first += kSampleBytes;
   }

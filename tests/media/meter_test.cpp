@@ -22,6 +22,19 @@ TEST(Meter, HoldsThePeakOfEachRoutedChannelUntilItIsTaken) {
   EXPECT_FALSE(meter.take(true));
 }
 
+TEST(Meter, FindsAPeakOfEitherSignInAnyFrameOfAPacket) {
+  const Route route{{.format = AudioFormat{2, 20}}, 0, 2};
+  Meter meter(route);
+  for (std::size_t frame = 0; frame < 20; ++frame) {
+    std::vector<std::uint8_t> samples(120, 1);
+    samples[6 * frame] = 0x7f;
+    samples[6 * frame + 3] = 0x80;
+    samples[6 * frame + 4] = 0;
+    meter.measure({.route = route, .content = samples});
+    EXPECT_THAT(meter.take(false).value().peaks, ElementsAre(0x7f01, 0x8000)) << frame;
+  }
+}
+
 TEST(Meter, ShrinksAPictureOfAnyShapeAndFillsEveryPixel) {
   for (const VideoFormat format : {VideoFormat{64, 36}, VideoFormat{190, 50}, VideoFormat{1920, 1080}}) {
     const Route route{{.format = format}};
