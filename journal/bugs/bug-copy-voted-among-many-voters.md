@@ -12,14 +12,7 @@
 
 **Test.** `ACopyOfAVoter.CastsNoVoteOnAnotherSwitchWhereThereAreTooManyVotersToKeepTheirHolders`.
 
-## Behind transparent switches
+**Open** (`test_a_copy_of_one_of_many_voters_casts_no_vote_behind_transparent_switches`). Behind transparent switches, or other makers', a box cannot see where it is. The default voters are never so many.
 
-There a box cannot see where it is. So it notes on its disk that it has run in its seat, under a leader with a quorum or one whose time has never had one. A box without that note casts no vote in a part that has lost its quorum.
-
-A margin of one vote would also have stopped one copy, but it costs both halves of a near-even split their lock.
-
-**Cost.** If most voters of such a show lose their disks in mid-show, it needs `declare-off` to lock again.
-
-**Test.** `OneOfManyVoters.*`, and `test_a_copy_of_one_of_many_voters_casts_no_vote_behind_transparent_switches`.
-
-**Open** (`test_nor_does_one_that_stood_in_for_the_first_before_the_split`). A copy that joined while the first box was off still votes when that one returns beyond a cut. Only a table of every holder would tell either of the other. The default voters are never so many.
+**Tried, and undone.** A box noted on its disk that it had run in its seat, and without that note cast no vote in a part that had lost its quorum. That stopped a copy that starts during a split, but not one that had joined earlier.
+And an independent test showed that racks which are first powered while the quorum is away then never vote, so a healthy load-in never locked (`OneOfManyVoters.*`).

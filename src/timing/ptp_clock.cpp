@@ -80,11 +80,6 @@ bool has_only_our_switches(const Settings& settings, std::span<const Port> ports
   return true;
 }
 
-/// A time that no quorum has ever answered has a seniority of about zero.
-bool has_lost_its_quorum(const LeaderTerm& reign) {
-  return !reign.held && !reign.provisional && reign.seniority > ShowTime{} + 10s;
-}
-
 /// The best of the links to clocks that answer.
 LinkQuality quality_of_links(std::span<const Port> ports, LocalTime now) {
   LinkQuality best = LinkQuality::unknown;
@@ -389,8 +384,6 @@ void PtpClock::review_seats(LocalTime now) {
     evidence.in_place = has_cables_of_its_place(settings_, ports_, now);
     evidence.away = has_other_cables(settings_, ports_, now);
     evidence.elsewhere = has_another_switch(settings_, ports_, now);
-    evidence.may_be_an_island =
-        has_lost_its_quorum(reign) && std::ranges::all_of(settings_.ports, &PortSettings::switches_between);
   }
   seats.update(evidence, now);
 }

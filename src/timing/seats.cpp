@@ -95,8 +95,7 @@ void Seats::update(const Evidence& evidence, LocalTime now) {
   } else if (evidence.in_place || evidence.declared_off) {
     complete_replacement();
   }
-  has_joined_ |= (evidence.has_time && !evidence.may_be_an_island) || evidence.declared_off;
-  may_be_a_copy_ = (evidence.elsewhere || (evidence.may_be_an_island && !has_joined_)) && settings_.replacement == 0;
+  may_be_a_copy_ = evidence.elsewhere && settings_.replacement == 0;
   for (Seat& seat : table_.seats) seat.known_to |= seat.is_open() ? own_bits() : 0;
   note_changes(before, now);
 }
@@ -210,8 +209,6 @@ void Seats::list(LinkMemory& into) const {
   into.voter_list = table_.voter_list;
   into.is_list_confirmed = table_.confirmed;
   into.seats.assign(table_.seats.begin(), table_.seats.end());
-  // Where the table keeps no holders, a box notes its own seat after the table.
-  if (settings_.voter && !has_held_seat()) into.seats.push_back(has_joined_ ? joined_seat() : Seat{});
 }
 
 void Seats::recall(const LinkMemory& stored) {
@@ -219,8 +216,6 @@ void Seats::recall(const LinkMemory& stored) {
   SeatTable table{stored.voter_list, stored.is_list_confirmed};
   std::copy_n(stored.seats.begin(), std::min(stored.seats.size(), table.seats.size()), table.seats.begin());
   take(table);
-  if (!settings_.voter || stored.voter_list != settings_.voter_list || stored.seats.empty()) return;
-  has_joined_ |= stored.seats.size() <= kMostHeldSeats || stored.seats.back() == joined_seat();
 }
 
 }  // namespace corvane::timing

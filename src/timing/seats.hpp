@@ -18,13 +18,12 @@ class Seats {
 
   /// What a voter has learnt by other means than the table.
   struct Evidence {
-    bool has_time = false;   ///< it has a leader, and has listened for long enough to have its neighbours' tables
-    bool replaced = false;   ///< that leader's show gives this place to a spare
-    bool in_place = false;   ///< both cables are in the ports that the show gives this place
-    bool away = false;       ///< a cable is in another port
-    bool elsewhere = false;  ///< a cable leads straight to another switch of ours
-    bool may_be_an_island = false;  ///< its switches hide where it is, and the plant has had a quorum but has none now
-    bool declared_off = false;      ///< a declaration is in force that no box has answered for this seat
+    bool has_time = false;      ///< it has a leader, and has listened for long enough to have its neighbours' tables
+    bool replaced = false;      ///< that leader's show gives this place to a spare
+    bool in_place = false;      ///< both cables are in the ports that the show gives this place
+    bool away = false;          ///< a cable is in another port
+    bool elsewhere = false;     ///< a cable leads straight to another switch of ours
+    bool declared_off = false;  ///< a declaration is in force that no box has answered for this seat
   };
 
   void set_serial(std::uint64_t serial) { serial_ = static_cast<std::uint32_t>(serial ^ serial >> 32); }
@@ -78,7 +77,6 @@ class Seats {
  private:
   bool has_held_seat() const { return settings_.voter && settings_.voters <= kMostHeldSeats; }
   bool is_added() const { return *settings_.voter >= settings_.voters; }
-  Seat joined_seat() const { return {*settings_.voter + 1u, serial_}; }
   bool exists(std::uint16_t added_seat) const;
   bool awaits_replacement() const { return settings_.replacement != completed_replacement_; }
   bool is_widely_known(const Seat& own) const;
@@ -101,7 +99,6 @@ class Seats {
   std::optional<LocalTime> started_at_;
   bool had_only_a_file_ = false;
   bool may_be_a_copy_ = false;      ///< in a show with too many voters to keep their holders
-  bool has_joined_ = false;         ///< in such a show: this box has run as this voter in a part that was no island
   std::uint16_t added_before_ = 0;  ///< how many voters may have been added, and seated, before this clock started
 
   Seat requested_;  ///< as this box left it at its latest request

@@ -101,23 +101,13 @@ def test_an_island_whose_file_names_nothing_else_does_not_lock(tmp_path):
         pytest.fail("both halves say locked")
 
 
-def copy_among_many_voters(tmp_path, *events):
+@pytest.mark.xfail(reason="an open bug: no holders are kept for over 16 voters", strict=True, raises=pytest.fail.Exception)
+def test_a_copy_of_one_of_many_voters_casts_no_vote_behind_transparent_switches(tmp_path):
     show = EAST_AND_WEST.replace("SIDE", "west", 1).replace("SIDE", "east").replace("{1..2}", "{1..8}").replace(
         "device = [", 'device = [{ name = "spare", kind = "console", switch = "east", voter = false }, ')
-    return night(tmp_path, f'voters = "devices"\ndefaults.switch.ptp = "transparent"\n{show}', 15, *events)
-
-
-def test_a_copy_of_one_of_many_voters_casts_no_vote_behind_transparent_switches(tmp_path):
-    run = copy_among_many_voters(tmp_path, '{ at = "4s", do = "cut", link = "west-*.up" }',
-                                 '{ at = "4s", for = "1s", do = "power-off", node = "spare", spare = "west-desk" }')
-    assert states(run, "west-1", 10) == {"locked"} and "locked" not in states(run, "east-1", 10)
-
-
-@pytest.mark.xfail(reason="an open bug: no holders are kept for over 16 voters", strict=True, raises=pytest.fail.Exception)
-def test_nor_does_one_that_stood_in_for_the_first_before_the_split(tmp_path):
-    run = copy_among_many_voters(tmp_path, '{ at = "3s", for = "4s", do = "power-off", node = "west-desk" }',
-                                 '{ at = "3s", for = "1s", do = "power-off", node = "spare", spare = "west-desk" }',
-                                 '{ at = "6s", do = "cut", link = "west-*.up" }')
+    run = night(tmp_path, f'voters = "devices"\ndefaults.switch.ptp = "transparent"\n{show}', 15,
+                '{ at = "4s", do = "cut", link = "west-*.up" }',
+                '{ at = "4s", for = "1s", do = "power-off", node = "spare", spare = "west-desk" }')
     assert states(run, "west-1", 10) == {"locked"}
     if "locked" in states(run, "east-1", 10):
         pytest.fail("both halves say locked")

@@ -19,15 +19,6 @@ Rehearsal night(std::string_view events) {
   return {load_show(plant, 4ms, show::Voters::devices), fmt::format("duration = '18s'\nevent = [{}]", events)};
 }
 
-TEST(OneOfManyVoters, ThatIsCopiedDuringASplitGivesNoSecondVoteEvenAfterARestart) {
-  const Rehearsal run = night(R"({ at = "4s", do = "cut", link = "west-*.up" },
-    { at = "4s", for = "1s", do = "power-off", node = "spare", spare = "far-1" },
-    { at = "9s", for = "1s", do = "power-off", node = "spare", spare = "far-1", disk = "kept" })");
-  for (const Duration at : {8s, 17s}) ASSERT_EQ(status_at(run, "spare", at).grandmaster, identity(run, "gm-main"));
-  EXPECT_TRUE(never_locked(run, "near-1", 5s, 18s));
-  EXPECT_TRUE(stayed(run, "far-2", LockState::locked, 10s, 18s));
-}
-
 TEST(OneOfManyVoters, KeepsItsVoteThroughAPowerCutOfThemAll) {
   const Rehearsal run = night(R"({ at = "4s", for = "3s", do = "power-off", node = ["near-*", "far-*"] })");
   EXPECT_TRUE(stayed(run, "near-1", LockState::locked, 14s, 18s));
@@ -39,11 +30,9 @@ TEST(OneOfManyVoters, VotesOnAFirstNightHoweverLateItComes) {
   EXPECT_TRUE(stayed(run, "near-1", LockState::locked, 15s, 18s));
 }
 
-TEST(OneOfManyVoters, NeedsADeclarationIfMostHaveLostTheirDisksInMidShow) {
-  const Rehearsal run =
-      night(R"({ at = "4s", for = "1s", do = "power-off", node = ["near-*", "far-*"], disk = "empty" },
-    { at = "9s", do = "declare-off", node = "gm-main" })");
-  EXPECT_TRUE(never_locked(run, "near-1", 6s, 9s));
+TEST(OneOfManyVoters, VotesThoughItFirstComesWhileTheQuorumIsAway) {
+  const Rehearsal run = night(R"({ at = "0s", for = "9s", do = "power-off", node = "near-*" },
+    { at = "6s", do = "power-off", node = "far-1" })");
   EXPECT_TRUE(stayed(run, "near-1", LockState::locked, 15s, 18s));
 }
 
