@@ -2,7 +2,7 @@
 // knows.
 //
 // The master's show may place a clock that the follower's does not. And the crew may have accepted a longer cable on
-// the way from either of them to a third clock, which was the master then.
+// the way from either of them to a third clock, which both are measuring now.
 #pragma once
 
 #include <optional>
@@ -13,7 +13,7 @@ namespace corvane::timing {
 
 /// In a Delay_Req.
 struct CablingQuery {
-  ClockIdentity third = 0;  ///< another clock that the follower has just measured, if any
+  ClockIdentity third = 0;  ///< another clock that the follower is measuring, if any
 };
 
 /// How much longer a path's latest round trips were than the show's cables account for.

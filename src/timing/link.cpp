@@ -12,9 +12,6 @@ constexpr double kAgreeingNs = 200;
 
 constexpr double kWildRatePpb = 1e7;
 
-/// Long enough for an election, and for the link to the new master to settle.
-constexpr Duration kRecent = 10s;
-
 /// Where most exchanges are late, only one that is this late says that something is wrong with the link.
 constexpr double kAlarmingNs = 5'000;
 
@@ -157,12 +154,16 @@ void Link::recall_from_far_end(RoundTrip remembered) {
 }
 
 std::optional<Surplus> Link::surplus(LocalTime now) const {
-  if (!estimator_.has_started() || now - estimator_.last().at > kRecent || !facts_.cabled || is_blind())
-    return std::nullopt;
   const DelayFilter& delay = classifier_.delay();
-  if (!delay.settled()) return std::nullopt;
-  return Surplus{from_nanoseconds(delay.lately()) - facts_.cabled->round_trip,
-                 facts_.acceptances > 0 && delay.excess(delay.lately()) <= delay.tolerance()};
+  if (!estimator_.has_started() || now - estimator_.last().at > kLinkTimeout) return std::nullopt;
+  const bool is_steady = delay.excess(delay.lately()) <= delay.lasting_excess() + 2 * delay.tolerance();
+  if (!facts_.cabled || is_blind() || !delay.settled() || !is_steady) return std::nullopt;
+  return Surplus{from_nanoseconds(delay.lately()) - facts_.cabled->round_trip, facts_.acceptances > 0};
+}
+
+bool Link::has_not_grown() const {
+  const DelayFilter& delay = classifier_.delay();
+  return estimator_.has_started() && delay.settled() && delay.excess(delay.lately()) <= delay.tolerance();
 }
 
 void Link::accept_if_explained(Duration accepted, LocalTime now) {

@@ -63,7 +63,10 @@ class Link {
   /// What the neighbour's show says of the cables. It counts only while this clock's own says nothing.
   void take_far_ends_cabling(const CablingAnswer& answer);
 
-  /// Empty unless the link has been measured in the last few seconds.
+  /// True while the round trip is the shortest that is remembered or accepted.
+  bool has_not_grown() const;
+
+  /// Empty unless the link is being measured, and its round trip has held still.
   std::optional<Surplus> surplus(LocalTime now) const;
 
   /// Accepts the round trip if its whole surplus is `accepted`, which the crew has accepted on another path.

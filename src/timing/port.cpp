@@ -222,9 +222,9 @@ void Port::answer(Neighbour* from, bool believed, const ptp::Message& request, c
 
 std::optional<CablingQuery> Port::cabling_query(const Neighbour& master) const {
   if (settings_.ports[id_].switches_between == 0 || master.is_stock() || master.link().is_blind()) return std::nullopt;
-  const bool may_be_accepted = former_grandmaster_ != 0 && master.link().untrusted_growth() > 0ns;
-  return may_be_accepted || !master.link().is_listed() ? std::optional(CablingQuery{former_grandmaster_})
-                                                       : std::nullopt;
+  if (&master == relay_.neighbour && master_.neighbour && master.link().untrusted_growth() > 0ns)
+    return CablingQuery{master_.neighbour->identity().clock};
+  return master.link().is_listed() ? std::nullopt : std::optional(CablingQuery{});
 }
 
 std::optional<CablingAnswer> Port::cabling_answer(ClockIdentity follower, const CablingQuery& query,
@@ -246,7 +246,9 @@ void Port::take_cabling_answer(Link& link, const CablingAnswer& answer, LocalTim
 
 std::optional<Surplus> Port::surplus_to(ClockIdentity clock, LocalTime now) const {
   const auto heard = std::ranges::find(neighbours_, clock, [](const auto& each) { return each->identity().clock; });
-  return heard != neighbours_.end() && (*heard)->link().is_listed() ? (*heard)->link().surplus(now) : std::nullopt;
+  return heard != neighbours_.end() && (*heard)->link().is_listed() && (*heard)->link().has_not_grown()
+             ? (*heard)->link().surplus(now)
+             : std::nullopt;
 }
 
 News Port::measure(Upstream& upstream, const ptp::Message& message, const Extensions& said, LocalTime arrived) {
@@ -268,8 +270,6 @@ News Port::measure(Upstream& upstream, const ptp::Message& message, const Extens
     case ptp::Type::delay_resp:
       if (message.target != own_identity() || (!from.is_stock() && !answers_ours(said, arrived))) break;
       recall_from(from, said, settings_.profile);
-      if (leads_with_quorum(from) && from.identity().clock != grandmaster_)
-        former_grandmaster_ = std::exchange(grandmaster_, from.identity().clock);
       if (said.cabling_answer && is_same_venue(said, settings_.profile))
         take_cabling_answer(from.link(), *said.cabling_answer, arrived);
       return upstream.finish(requester.request_arrived(message.sequence, stamp - message.corrected_by()));

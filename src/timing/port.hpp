@@ -144,10 +144,8 @@ class Port {
   std::vector<std::unique_ptr<Neighbour>> neighbours_;  ///< one, unless the port leads to a switch that forwards PTP
   std::map<ClockIdentity, RememberedLink> unheard_;  ///< from the disk, of clocks that have not spoken since power-up
 
-  Upstream master_;                       ///< the best clock, in SLAVE and RELAYING and only then
-  Upstream relay_;                        ///< another that serves, while the master fails
-  ClockIdentity grandmaster_ = 0;         ///< the last leader with a quorum that this port measured
-  ClockIdentity former_grandmaster_ = 0;  ///< the one before that
+  Upstream master_;  ///< the best clock, in SLAVE and RELAYING and only then
+  Upstream relay_;   ///< another that serves, while the master fails
   bool has_good_time_ = false;
   std::optional<LocalTime> spoke_at_;
   std::optional<LocalTime> announced_at_;

@@ -85,6 +85,23 @@ TEST(AnAcceptedTrunk, ExcusesNoOtherDelayOnTheWayToTheBackup) {
   }
 }
 
+TEST(AnAcceptedTrunk, IsNotInferredFromAnOverstatedLength) {
+  const evidence::Scratch folder;
+  const std::string overstated = folder.path() / "overstated.toml";
+  std::ofstream(overstated) << "latency = '4ms'\n" << std::string(kSegment).replace(kSegment.find("500"), 3, "700");
+  for (const int delayed_at : {10, 19}) {
+    for (const char* by : {"1900ns", "3800ns"}) {
+      const Rehearsal run(plant(), fmt::format(R"(
+        duration = "28s"
+        event = [{{ at = "3s", do = "apply-show", file = "{}" }}, {{ at = "5s", do = "delay", node = "gm1", by = "5us" }},
+                 {{ at = "8s", do = "accept-cable", node = "gm1" }}, {{ at = "17s", do = "power-off", node = "gm1" }},
+                 {{ at = "{}s", do = "delay", link = "b-*.up", direction = "down", by = "{}" }}])",
+                                               overstated, delayed_at, by));
+      EXPECT_TRUE(never_locked(run, "amp-4", 21s, 28s)) << delayed_at << " " << by;
+    }
+  }
+}
+
 /// The added grandmaster's cables are calibrated, and amp-4's are `one_way` too long.
 Rehearsal grandmaster_added_while_a_rack_was_off(std::string_view one_way) {
   const evidence::Scratch folder;
