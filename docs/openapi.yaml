@@ -423,7 +423,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
   /api/v1/alarms:
     get:
-      summary: The alarms of /health, from the leader only
+      summary: The alarms of /health, from the leader only. If none is known and the store is in trouble, the 503 has `alarms` too
       x-needs: viewer
       responses:
         "200":

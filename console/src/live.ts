@@ -16,6 +16,8 @@ export interface Live {
   routes: Route[];
   /** Why nothing may be changed just now. */
   forbidden: string | null;
+  /** No controller leads, but this one still sends mutes. */
+  onlyMutes: boolean;
   caller: Caller;
 }
 
@@ -59,8 +61,9 @@ export function useLive(caller: Caller) {
   const forbidden = caller.role === "viewer"
     ? "You are a viewer, and cannot change anything."
     : staleMs !== null || !health?.controller.leading
-    ? "Nothing can be changed without a leading controller."
+    ? "Nothing but mutes can be changed without a leading controller."
     : null;
+  const onlyMutes = caller.role !== "viewer" && staleMs === null && !health?.controller.leading && !health?.controller.leader;
   const live = useMemo<Live | undefined>(
     () =>
       plant &&
@@ -73,9 +76,10 @@ export function useLive(caller: Caller) {
         telemetry,
         routes: routes ?? [],
         forbidden,
+        onlyMutes,
         caller,
       },
-    [plant, telemetry, routes, forbidden, JSON.stringify(health?.alarms)],
+    [plant, telemetry, routes, forbidden, onlyMutes, JSON.stringify(health?.alarms)],
   );
   return { live, health, staleMs, error };
 }

@@ -80,6 +80,8 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
       })) {
     std::vector<Alarm> findings{deafness(show_, home_)};
     find_control_trouble(show_, survey, findings);
+    if (std::ranges::count(survey.troubles, control::Trouble::Kind::wrong_key, &control::Trouble::kind) > 0)
+      findings.front().advice = "Messages come, but with another key. Check its key file.";
     assessment_ = {.at = now, .verdict = assessment_.verdict, .alarms = board_.post(findings, now, changes, true)};
     return Verdict::unknown;
   }

@@ -50,6 +50,13 @@ Result<> resolve(std::span<const std::string> words, const show::Show& show, std
   return {};
 }
 
+bool keeps_a_standby(const Premise& premise) {
+  return std::ranges::any_of(premise.survey.colleagues, [&](const control::Notice& it) {
+    return it.node < premise.show.nodes.size() && !premise.hearsay.is_silent_controller(it.node) &&
+           !premise.damage.stops(it.node);
+  });
+}
+
 std::vector<std::string> notes_on(const Premise& premise) {
   std::vector<std::string> notes;
   const Assessment& now = premise.monitor.assessment();
@@ -57,8 +64,11 @@ std::vector<std::string> notes_on(const Premise& premise) {
     notes.push_back(fmt::format("Failing already: {}.", counted(now.routes.failing, "route")));
   if (now.routes.unprotected > 0)
     notes.push_back(fmt::format("On one network already: {}.", counted(now.routes.unprotected, "route")));
-  if (premise.damage.stops(premise.monitor.home()))
-    notes.emplace_back("The controller would stop. Without one, the show can be neither seen nor patched.");
+  if (premise.damage.stops(premise.monitor.home())) {
+    notes.emplace_back(keeps_a_standby(premise)
+                           ? "The leading controller would stop. Another is running."
+                           : "The controller would stop. Without one, the show can be neither seen nor patched.");
+  }
   if (now.grandmaster && premise.damage.stops(*now.grandmaster))
     notes.emplace_back("The leading grandmaster would stop.");
   if (now.foreign_grandmaster)
@@ -87,7 +97,19 @@ Result<Forecast> what_if(std::span<const std::string> words, const show::Show& s
   forecast.clocks = forecast_clocks(premise);
   forecast.routes = forecast_routes(premise, forecast.clocks);
   forecast.notes = notes_on(premise);
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    const bool is_machine = show.nodes[node].role != show::Role::network_switch && show.nodes[node].runs_on.empty();
+    if (is_machine && damage.stops(node)) ++forecast.stopped_hosts;
+  }
   return forecast;
+}
+
+std::optional<std::string> note_on_etcd(const Forecast& forecast, std::size_t members, std::size_t answering) {
+  const std::size_t quorum = members / 2 + 1;
+  if (members == 0 || forecast.stopped_hosts == 0 || answering >= quorum + forecast.stopped_hosts) return std::nullopt;
+  return fmt::format(
+      "Members of etcd that answer: {} of {}. If this stops {} of them, no controller could lead or patch.", answering,
+      members, std::max(answering, quorum) - quorum + 1);
 }
 
 Verdict verdict_on(const Forecast& forecast) {

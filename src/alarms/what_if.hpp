@@ -35,11 +35,15 @@ struct Forecast {
   std::vector<RouteForecast> routes;
   std::vector<ClockForecast> clocks;
   std::vector<std::string> notes;
+  std::size_t stopped_hosts = 0;
 };
 
 /// `words` are those of `corvane fault`, for one fault or several. `survey` is the last that `monitor` observed.
 Result<Forecast> what_if(std::span<const std::string> words, const show::Show& show, const Monitor& monitor,
                          const Survey& survey);
+
+/// The show does not say which machines run etcd, so any host may. `answering` of its `members` are up.
+std::optional<std::string> note_on_etcd(const Forecast& forecast, std::size_t members, std::size_t answering);
 
 /// The worst that the faults would add.
 Verdict verdict_on(const Forecast& forecast);

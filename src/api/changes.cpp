@@ -77,10 +77,10 @@ class Changes {
 
   void submit(const Call& call, control::Request request) {
     const auto sent = std::make_shared<const control::Request>(std::move(request));
-    if (call.caller.role < Role::operator_) return submit_for_guest(call, sent);
     const Urgency urgency = urgency_of(*sent);
     if (is_of_mutes(*sent) && !service_.knows_a_leader() && service_.hatch.has_room_for(urgency))
       mute_without_leader(call, sent);
+    if (call.caller.role < Role::operator_) return submit_for_guest(call, sent);
     submit_with(
         call, [sent](control::ControllerApi& desk) { return desk.submit(*sent); }, urgency);
   }
@@ -133,6 +133,11 @@ class Changes {
 
   /// Does nothing at a leader. Only the first answer to a call is sent, and this one keeps the client trying.
   void mute_without_leader(const Call& call, const std::shared_ptr<const control::Request>& request) {
+    std::optional<control::ShowVersion> checked;
+    if (call.caller.role < Role::operator_) {
+      if (service_.version == 0 || !check_zones(call.caller, *request, service_.show)) return;
+      checked = service_.version;
+    }
     const Urgency urgency = urgency_of(*request);
     const auto use = [call, urgency](std::size_t receivers) {
       if (receivers == 0) return;
@@ -143,8 +148,9 @@ class Changes {
       // It has no outcome, since a leader that this controller cannot see may give the same client one.
       call.refuse(503, "no controller is known to lead: " + effect);
     };
-    service_.hatch.ask([request](control::ControllerApi& desk) { return desk.mute_without_leader(*request); }, use,
-                       urgency);
+    service_.hatch.ask(
+        [request, checked](control::ControllerApi& desk) { return desk.mute_without_leader(*request, checked); }, use,
+        urgency);
   }
 
   /// The zones are checked here, so the controller must not have gone on to another version of the show.

@@ -42,6 +42,8 @@ void with_plant(Service& service, const Call& call, bool needs_scenes, Work work
                                                has_confirmed_show(desk),
                                                patch_files::boxes_heard_by(desk),
                                                why_none_can_confirm(desk)});
+    if (lists->store_trouble.empty() && !desk.forks().empty())
+      lists->store_trouble = "the show has forked; run `corvane show keep`, or ask for an unconfirmed file";
     if (needs_scenes || !armed_scenes(lists->devices).empty()) lists->scenes = desk.scenes();
     return lists;
   };

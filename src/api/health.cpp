@@ -26,6 +26,11 @@ std::optional<NodeId> node_named(const Service& service, const Call& call, const
 Json health_of(Service& service) {
   Json view = view_of_health(service.show, service.lookout);
   view["controller"] = service.describe(service.leadership());
+  for (const auto& [address, answers] : service.etcd_members()) {
+    if (!answers)
+      view["notes"].push_back(
+          fmt::format("The member of etcd at {} is away. A controller leads only while most of them answer.", address));
+  }
   view["peers"] = Json::array();
   for (const http::Address& peer : service.router.access().peers()) view["peers"].push_back(peer.url());
   view["show_version"] = service.version;
@@ -38,8 +43,24 @@ Json health_of(Service& service) {
 /// A standby answers too, so that a console which is pointed at one can say where the leader is.
 void get_health(Service& service, const Call& call) { call.answer(health_of(service)); }
 
+/// It is an error all the same, so that the client goes on looking for a leader.
+void answer_without_store(const Call& call, const std::string& trouble) {
+  const Json alarm{{"key", "store"},
+                   {"cause", "store"},
+                   {"severity", "warning"},
+                   {"title", "No controller is known to lead"},
+                   {"effect", "The show plays on, but only mutes act, and no other alarm can be seen."},
+                   {"advice", trouble + ". Mend the store, or bring most members of etcd back."},
+                   {"clearing", false},
+                   {"shelved", nullptr}};
+  call.answer({{"error", "this controller cannot use its store: " + trouble}, {"alarms", Json::array({alarm})}}, 503);
+}
+
 void get_alarms(Service& service, const Call& call) {
-  if (const control::Leadership now = service.leadership(); !now.leading) return service.send_to_leader(call, now);
+  if (const control::Leadership now = service.leadership(); !now.leading) {
+    if (now.trouble.empty() || service.knows_a_leader()) return service.send_to_leader(call, now);
+    return answer_without_store(call, now.trouble);
+  }
   const Json health = health_of(service);
   if (health["verdict"] == "unknown" && health["alarms"].empty())
     return call.refuse(503, "the controller has only just begun to listen to the plant; try again");

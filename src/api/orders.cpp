@@ -182,7 +182,8 @@ void serve_orders(Service& service) {
                         request.wait = static_cast<std::int64_t>(call.number("wait_ms", 2000, 60'000)) * 1ms;
                         const bool needs_node =
                             request.button != declare_off && request.button != found && request.button != set_clock;
-                        if (request.node.empty() && needs_node) throw BadRequest{"`node` in the body is missing"};
+                        if (request.node.empty() && needs_node)
+                          throw BadRequest{"this order needs a `node`: name the clock that is to take it"};
                         post_order_once(service, call, request);
                       }});
 }

@@ -110,6 +110,7 @@ class Service {
     call.refuse(503, "the controller's show may be older than the nodes'; try again");
   }
 
+  std::map<std::string, bool> etcd_members() const { return notice_().members; }
   bool knows_a_leader() const { return !notice_().leader.empty(); }
 
   /// A redirection, or if no leader is known an error that says why.

@@ -54,10 +54,13 @@ void get_what_if(Service& service, const Call& call) {
   const std::vector<std::string> words = words_of(call.text("event"));
   if (const control::Leadership now = service.leadership(); !now.leading) return service.send_to_leader(call, now);
   const alarms::Monitor& monitor = service.lookout.monitor();
-  const Result<alarms::Forecast> forecast = alarms::what_if(words, service.show, monitor, service.lookout.survey());
+  Result<alarms::Forecast> forecast = alarms::what_if(words, service.show, monitor, service.lookout.survey());
   if (!forecast) throw BadRequest{forecast.error().message};
   if (monitor.assessment().verdict == alarms::Verdict::unknown)
     return call.refuse(503, "the controller has not heard enough of the plant to say; try again");
+  const std::map<std::string, bool> members = service.etcd_members();
+  const auto answering = std::ranges::count_if(members, [](const auto& it) { return it.second; });
+  if (const auto note = note_on_etcd(*forecast, members.size(), answering)) forecast->notes.push_back(*note);
   call.answer(view_of(service.show, *forecast));
 }
 

@@ -4,6 +4,7 @@
 #include <atomic>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <memory>
 
 #include "base/random.hpp"
@@ -32,6 +33,7 @@ struct StoreNotice {
   std::string leader;    ///< the address of another controller, while that one leads
   std::string warning;   ///< for people
   bool may_lead = true;  ///< false once its lease has run out, which a controller that was paused learns only later
+  std::map<std::string, bool> members{};  ///< of etcd, by address: whether each answers
 };
 
 /// What a power cut has done to a controller's own disk.

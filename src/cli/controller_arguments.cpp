@@ -133,14 +133,17 @@ std::filesystem::path show_log_of(const ControllerArguments& arguments, const st
   return beside.parent_path() / (controller + ".jsonl");
 }
 
-/// An apply may have added other controllers to a SQLite store's show. The store stays with the one that came first.
-bool owns(const show::Node& controller, const std::filesystem::path& store) {
-  const Contents contents = store::peek(store);
+Result<show::Show> show_in(const Contents& contents) {
   const auto record = contents.find(control::ShowLeader::kRegisterKey);
   const auto stored =
       record == contents.end() ? std::nullopt : control::from_stored<control::proto::RegisterRecord>(record->second);
-  if (!stored) return false;
-  const Result<show::Show> kept = show::from_document(control::bytes_in(stored->running().version().document()));
+  if (!stored) return fail("the store has no show");
+  return show::from_document(control::bytes_in(stored->running().version().document()));
+}
+
+/// An apply may have added other controllers to a SQLite store's show. The store stays with the one that came first.
+bool owns(const show::Node& controller, const std::filesystem::path& store) {
+  const Result<show::Show> kept = show_in(store::peek(store));
   if (!kept) return false;
   const auto first = std::ranges::find_if(
       kept->nodes, [](const show::Node& node) { return node.role == show::Role::controller && !node.removed; });
@@ -287,6 +290,12 @@ Result<std::unique_ptr<assembly::ControllerServices>> ControllerArguments::open(
     store::EtcdSettings settings = etcd_settings(*this, show);
     settings.controller = show.nodes[node].name;
     settings.address = reached_at;
+    settings.earlier_store = own_store;
+    settings.is_of_this_show = [uid = show.uid, name = show.name](const Contents& contents) {
+      const Result<show::Show> stored = show_in(contents);
+      return stored && (stored->uid == uid || stored->name == name);
+    };
+    settings.followed_key = control::ShowLeader::kRegisterKey;
     kept = store::open_etcd(std::move(settings));
   } else {
     store::suffer(store, fate);

@@ -49,9 +49,12 @@ struct ControllerArguments {
   /// The one option that other nodes take too.
   void declare_insecure(CLI::App& options);
 
+  std::filesystem::path own_store{};  ///< a service's, whether or not it was given another
+
   /// For a service: the store and the log go in this folder, unless they were given.
   void keep_files_in(const std::filesystem::path& folder) {
-    if (store.empty()) store = folder / "store.db";
+    own_store = folder / "store.db";
+    if (store.empty()) store = own_store;
     if (show_log.empty()) show_log = folder / "show-log.jsonl";
   }
 

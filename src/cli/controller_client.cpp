@@ -21,6 +21,7 @@ using Clock = std::chrono::steady_clock;
 /// Short, so that a frozen leader is soon given up for its successor.
 constexpr char kHold[] = "?wait_ms=300";
 constexpr Duration kFirstPatience = 800ms;
+constexpr Duration kLongPatience = 5s;
 /// A large show file takes the controller seconds to read, and to send it again would only start that afresh.
 constexpr Duration kPatiencePerByte = 1us;
 constexpr Duration kBetweenTries = 50ms;
@@ -249,11 +250,12 @@ Result<std::string> ControllerClient::fetch_for_change(const std::string& target
 Result<std::string> ControllerClient::body_of(Result<http::Response> response) {
   is_unavailable_ = response ? response->status == 503 : !controllers_.empty();
   if (!response) return report(response.error());
-  if (response->status != 200) return report({error_in(*response)});
+  const bool has_alarms = is_unavailable_ && Json::parse(response->body, nullptr, false).contains("alarms");
+  if (response->status != 200 && !has_alarms) return report({error_in(*response)});
   return std::move(response->body);
 }
 
-Result<Json> ControllerClient::health(const std::vector<std::string>& addresses) const {
+Result<Json> ControllerClient::health(const std::vector<std::string>& addresses, bool is_patient) const {
   http::Request request{"GET", "/api/v1/health"};
   if (!token_.empty()) request.headers["authorization"] = "Bearer " + token_;
   Result<Json> best = fail("no controller answers");
@@ -261,7 +263,8 @@ Result<Json> ControllerClient::health(const std::vector<std::string>& addresses)
   for (std::size_t next = 0; next < to_ask.size(); ++next) {
     const Result<http::Address> address = address_of(to_ask[next]);
     if (!address) return fail("--controller: {}", address.error().message);
-    const Result<http::Response> response = client_for(*address).send(request, kFirstPatience);
+    const Result<http::Response> response =
+        client_for(*address).send(request, is_patient ? kLongPatience : kFirstPatience);
     if (!response && next == 0) best = no_answer(response.error());
     if (!response) continue;
     const Json answer = Json::parse(response->body, nullptr, false);

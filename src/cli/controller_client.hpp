@@ -41,7 +41,8 @@ class ControllerClient {
   tl::unexpected<Error> report(Error error) const;
 
   /// The leader's verdict and alarms. Each of `addresses` is asked just once, and nothing is printed.
-  Result<Json> health(const std::vector<std::string>& addresses) const;
+  /// With `is_patient`, a controller that is held up has some seconds to answer.
+  Result<Json> health(const std::vector<std::string>& addresses, bool is_patient = false) const;
 
   /// The body of a successful answer. With --json, an error is printed as {"error": …} too.
   Result<std::string> fetch(const std::string& target) { return fetch(http::Request{"GET", target}); }

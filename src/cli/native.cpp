@@ -259,13 +259,11 @@ NativeAction declare_native(CLI::App& options, assembly::OpenServices open_servi
   arguments->owns_process = owns_process;
   native::Options& world = arguments->options;
   world.open_services = std::move(open_services);
-  auto* file = options.add_option(is_whole_box ? "SHOW,--show" : "--show", arguments->show,
-                                  "The show file. What a controller has stored outranks it");
-  auto* red = options.add_option(is_whole_box ? "RED,--red" : "--red", world.interfaces.red,
-                                 "The interface on the red network");
-  auto* blue = options.add_option(is_whole_box ? "BLUE,--blue" : "--blue", world.interfaces.blue,
-                                  "The interface on the blue network");
-  file->needs(red, blue);
+  options.add_option(is_whole_box ? "SHOW,--show" : "--show", arguments->show,
+                     "The show file. What a controller has stored outranks it");
+  options.add_option(is_whole_box ? "RED,--red" : "--red", world.interfaces.red, "The interface on the red network");
+  options.add_option(is_whole_box ? "BLUE,--blue" : "--blue", world.interfaces.blue,
+                     "The interface on the blue network");
   if (is_whole_box)
     options.add_option("--state", arguments->state, "A folder for all that it keeps; else SHOW.state/NAME")
         ->type_name("DIR");

@@ -12,6 +12,7 @@
 #include "show/export.hpp"
 #include "show/identity.hpp"
 #include "show/units.hpp"
+#include "show/wav_place.hpp"
 
 namespace corvane::cli {
 namespace {
@@ -122,11 +123,23 @@ Result<Exit> apply(Arguments& arguments) {
   return change(arguments, "PUT", "/api/v1/show", std::move(*body));
 }
 
+/// Only the plant's machines have the copies that `corvane deploy` made.
+std::string with_wavs_beside_it(std::string text) {
+  constexpr std::string_view kKey = "\nwav = \"";
+  const std::string deployed = fmt::format("{}{}/", kKey, show::kDeployedFolder);
+  for (std::size_t at = text.find(deployed); at != text.npos; at = text.find(deployed, at)) {
+    at += kKey.size();
+    if (std::error_code unknown; !std::filesystem::exists(text.substr(at, text.find('"', at) - at), unknown))
+      text.erase(at, deployed.size() - kKey.size());
+  }
+  return text;
+}
+
 /// Writes a show that is about to be given up. Its name follows from its text, so no other file is written over.
 Result<> set_aside(Arguments& arguments, const std::string& text) {
   const auto path = arguments.export_to / fmt::format("set-aside-{:08x}.toml", show::uid_from(text, 0));
   if (!arguments.exported.insert(path).second) return {};
-  if (!(std::ofstream(path) << text).flush())
+  if (!(std::ofstream(path) << with_wavs_beside_it(text)).flush())
     return fail("cannot write {}; give another folder with --export-to", path.string());
   fmt::print(arguments.client.wants_json() ? stderr : stdout, "The show that this gives up is exported to {}\n",
              path.string());

@@ -225,7 +225,9 @@ Result<> print_named_nodes(Arguments& arguments) {
 /// Real gear has no launcher to ask, and neither has a rig on another machine.
 Result<Exit> ask_controller(Arguments& arguments, const std::vector<std::string>& addresses) {
   const ControllerClient& client = arguments.client;
-  const Result<Json> health = client.health(addresses);
+  // The quick round comes first, so that a frozen controller does not delay its successor's answer.
+  Result<Json> health = client.health(addresses);
+  if (!health && !arguments.watch) health = client.health(addresses, true);
   if (client.wants_json())
     fmt::print("{}\n", health.value_or(Json{{"error", health ? "" : health.error().message}}).dump(2));
   if (!health) return tl::unexpected(health.error());

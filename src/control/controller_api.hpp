@@ -208,7 +208,8 @@ class ControllerApi {
   virtual Reply submit(const Request& request) = 0;
 
   /// With no store, sends a request's mutes unsaved. Returns to how many receivers, which is zero for other requests.
-  virtual std::size_t mute_without_leader(const Request& request) = 0;
+  /// A receiver whose show is later than `up_to` is left out, as it may be in another zone.
+  virtual std::size_t mute_without_leader(const Request& request, std::optional<ShowVersion> up_to = {}) = 0;
 
   /// How a request stands now, with what it waits for. Empty if the log does not have it.
   virtual std::optional<Reply> reply(std::string_view id) const = 0;

@@ -25,6 +25,7 @@ class ControlTransport {
   /// `show` is zero in a box that has not been told its show. The keys are the outlet's.
   ControlTransport(Uid self, Outlet& outlet, std::uint32_t show = 0);
 
+  void set_self(Uid self) { self_ = self; }
   void set_show(Uid show) { show_ = show; }
 
   /// The life that its owner tells the controllers, and that a KeyUpdate must name from now on.

@@ -60,6 +60,10 @@ class RouteOutlet final : public control::Outlet {
                                 end.on_opened(opened.contents);
                               }
                             },
+                            [&](const platform::DiskFollowed& followed) {
+                              if constexpr (requires { end.on_followed(followed.contents); })
+                                end.on_followed(followed.contents);
+                            },
                             [&](const platform::DiskCommitted&) { end.on_committed(); },
                             [&](const platform::DiskFailed& failed) { end.on_failed(failed.why); },
                             [&](const platform::DiskFenced&) { end.on_fenced(); }},

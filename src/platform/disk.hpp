@@ -32,7 +32,12 @@ struct DiskFailed {
 /// way, which may or may not have taken effect before the other controller opened the store, but never after.
 struct DiskFenced {};
 
-using DiskEvent = std::variant<DiskOpened, DiskCommitted, DiskFailed, DiskFenced>;
+/// To a standby: the leader has written a record that the shared store was told to follow.
+struct DiskFollowed {
+  Contents contents;
+};
+
+using DiskEvent = std::variant<DiskOpened, DiskCommitted, DiskFailed, DiskFenced, DiskFollowed>;
 
 /// Every call is made on the node's thread and returns at once.
 class Disk {

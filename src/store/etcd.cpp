@@ -1,9 +1,12 @@
 #include "store/etcd.hpp"
 
+#include <fstream>
 #include <random>
 
 #include "base/text.hpp"
 #include "store/etcd_log.hpp"
+#include "store/etcd_members.hpp"
+#include "store/sqlite.hpp"
 
 namespace corvane::store {
 namespace {
@@ -15,6 +18,7 @@ constexpr int kFailuresWorthTelling = 3;
 
 /// After making way, long enough for a standby to notice.
 constexpr Duration kCourtesy = 1s;
+constexpr Duration kFoundersTurn = 2s;
 
 std::string path_of(std::string_view folder) { return fmt::format("corvane/{}/", folder); }
 
@@ -36,6 +40,7 @@ class EtcdKeeper final : public Store::Keeper {
         lease_(etcd_) {}
 
   void keep(Store& store, const std::stop_token& stop) override {
+    const std::vector<std::jthread> watchers = watch_members(settings_, store);
     for (int failures = 0; !stop.stop_requested();) {
       const Result<> tried = lease_.maintain().and_then([&] { return campaign(store, stop); });
       if (!tried && !lease_.holds()) store.publish({});
@@ -129,7 +134,10 @@ class EtcdKeeper final : public Store::Keeper {
     const std::int64_t holder = leaders.empty() ? 0 : number_in(leaders[0], "lease");
     const std::string leader = leaders.empty() ? "" : bytes_in(leaders[0], "value");
     store.publish({.leader = leader == settings_.address ? "" : leader});
-    if (holder != 0 && holder != lease_.id()) return {};
+    if (holder != 0 && holder != lease_.id()) {
+      follow(holder, store);
+      return {};
+    }
 
     std::random_device entropy;
     const std::string term = fmt::format("{}/{:08x}{:08x}/", settings_.controller, entropy(), entropy());
@@ -139,10 +147,29 @@ class EtcdKeeper final : public Store::Keeper {
     return claim.and_then([&](const Json& reply) { return succeeded(reply) ? lead(term, store, stop) : Result<>(); });
   }
 
+  /// A new leader may be on a new cluster, whose pieces are numbered afresh.
+  void follow(std::int64_t leader, Store& store) {
+    if (settings_.followed_key.empty()) return;
+    if (!following_ || following_->leader != leader)
+      following_.emplace(Following{leader, EtcdLog(etcd_, lease_, folder_, "")});
+    const Contents written = following_->log.read_more().value_or(Contents{});
+    const auto record = written.find(settings_.followed_key);
+    if (record != written.end() && std::exchange(following_->told, record->second) != record->second)
+      store.tell(platform::DiskFollowed{{*record}});
+  }
+
   Result<> lead(const std::string& term, Store& store, const std::stop_token& stop) {
     const std::int64_t lease = lease_.id();
     EtcdLog log(etcd_, lease_, folder_, term);
     Result<Contents> contents = log.read();
+    if (contents && contents->empty() && !settings_.earlier_store.empty()) {
+      contents = move_in(log);
+      // The controller that was alone may be another.
+      if (contents && contents->empty() && !std::exchange(has_offered_founding_, true)) {
+        make_way(store, stop, kFoundersTurn);
+        return {};
+      }
+    }
     if (!contents && has_standby()) make_way(store, stop);
     if (!contents) return tl::unexpected(contents.error());
     store.set_deaf(false);
@@ -168,9 +195,20 @@ class EtcdKeeper final : public Store::Keeper {
     return {};
   }
 
-  void make_way(Store& store, const std::stop_token& stop) {
+  Result<Contents> move_in(EtcdLog& log) const {
+    const std::string mark = settings_.earlier_store.string() + ".moved";
+    std::error_code unknown;
+    Contents contents = std::filesystem::exists(mark, unknown) ? Contents{} : store::peek(settings_.earlier_store);
+    if (contents.empty() || !settings_.is_of_this_show(contents)) return Contents{};
+    if (!std::holds_alternative<platform::DiskCommitted>(log.commit({contents.begin(), contents.end()})))
+      return fail("{} could not be copied into etcd", settings_.earlier_store.string());
+    std::ofstream(mark) << "The store beside this file has been copied into etcd.\n";
+    return contents;
+  }
+
+  void make_way(Store& store, const std::stop_token& stop, Duration pause = kCourtesy) {
     lease_.give_up();
-    store.await_commit(kCourtesy, stop);
+    store.await_commit(pause, stop);
   }
 
   bool has_standby() {
@@ -178,11 +216,19 @@ class EtcdKeeper final : public Store::Keeper {
     return seen && found_by(*seen, 0).size() > 1;
   }
 
+  struct Following {
+    std::int64_t leader = 0;  ///< its lease
+    EtcdLog log;
+    Blob told{};
+  };
+
   EtcdSettings settings_;
   std::string folder_;  ///< empty until it has been found
-  bool has_aliases_;    ///< no folder was given
+  bool has_offered_founding_ = false;
+  bool has_aliases_;  ///< no folder was given
   EtcdGateway etcd_;
   EtcdLease lease_;
+  std::optional<Following> following_;
   std::atomic<std::int64_t> leads_under_ = 0;  ///< the lease, or zero while it does not lead
   std::int64_t enrolled_ = 0;                  ///< the lease under which it is listed as a standby
 };

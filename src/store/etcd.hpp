@@ -21,6 +21,11 @@ struct EtcdSettings {
   std::vector<std::string> aliases{};  ///< the most telling first
 
   http::Credentials credentials{};  ///< for members that speak TLS
+  /// The SQLite file that this controller would have if it were alone. It fills an empty folder, once.
+  std::filesystem::path earlier_store{};
+  std::function<bool(const Contents&)> is_of_this_show{};
+
+  std::string followed_key{};  ///< a standby is told whenever the leader changes this record
 
   static constexpr std::string_view kScheme = "etcd://";
 

@@ -57,7 +57,9 @@ tl::expected<Json, EtcdGateway::Failure> EtcdGateway::ask_patiently(std::string_
   auto reply = ask(members_[member], method, std::move(body), patience + extra_patience, [&] {
     if (waited() <= kFirstPatience || waited() >= patience) return true;
     const std::size_t before = failures_;
+    is_waiting_ = true;
     renew_();
+    is_waiting_ = false;
     return is_alive = failures_ <= before;
   });
   if (reply || (is_alive && waited() >= patience)) patience = 2 * waited();
@@ -66,7 +68,8 @@ tl::expected<Json, EtcdGateway::Failure> EtcdGateway::ask_patiently(std::string_
 
 tl::expected<Json, EtcdGateway::Failure> EtcdGateway::call(std::string_view method, const Json& request,
                                                            Duration extra_patience) {
-  if (!cluster_ && members_.size() > 1) choose_cluster();
+  // A renewal from within another call must leave that call's connection alone.
+  if (!cluster_ && members_.size() > 1 && !is_waiting_) choose_cluster();
   const std::size_t member = present_;
   tl::expected<Json, Failure> reply = ask_patiently(method, request.dump(), extra_patience);
   if (reply && !cluster_) cluster_ = cluster_in(*reply);

@@ -49,6 +49,7 @@ class EtcdGateway {
     Duration read{};
     Duration write{};
   } patience_;
+  bool is_waiting_ = false;  ///< inside renew_()
   std::string caller_;
   std::size_t present_ = 0;
   std::size_t failures_ = 0;  ///< in a row

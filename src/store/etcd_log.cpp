@@ -60,16 +60,15 @@ EtcdLog::EtcdLog(EtcdGateway& etcd, EtcdLease& lease, const std::string& folder,
 
 Result<EtcdLog::Pieces> EtcdLog::read_pieces() {
   Pieces pieces;
-  std::string from = prefix_;
+  std::string from = key_of(next_piece_);
   std::string why = "the lease lapsed while the store was read";
   std::size_t limit = kBytesInARead / kPieceBytes;
   for (lease_.maintain(); lease_.holds(); lease_.maintain()) {
     Json range = get(from, end_key());
     range["request_range"]["limit"] = std::to_string(limit);
     // Pieces that were read on both sides of another leader's write might not fit together.
-    const auto reply = etcd_.call(
-        "kv/txn", {{"compare", Json::array({value_is(fence_key_, fence_)})}, {"success", Json::array({range})}},
-        kTimeToRead);
+    const Json fence = term_.empty() ? Json::array() : Json::array({value_is(fence_key_, fence_)});
+    const auto reply = etcd_.call("kv/txn", {{"compare", fence}, {"success", Json::array({range})}}, kTimeToRead);
     if (!reply && (reply.error().refused || limit == 1)) return fail("{}", reply.error().why);
     if (!reply) {
       why = reply.error().why;
@@ -111,6 +110,18 @@ Result<Contents> EtcdLog::read() {
   contents_ = *converted;
   unconverted_.assign(pieces->log.begin(), pieces->log.begin() + static_cast<std::ptrdiff_t>(size_));
   return converted;
+}
+
+/// With no fence, only the checksums show that the pieces fit together.
+Result<Contents> EtcdLog::read_more() {
+  return read_pieces().map([&](Pieces pieces) {
+    const Bytes whole = without_torn_end(pieces.log);
+    if (whole.empty()) return Contents{};
+    platform::Replayed replayed = while_renewing(lease_, [&] { return platform::replay_log(whole); });
+    if (!replayed.format || replayed.lost > 0 || !pieces.after.contains(replayed.ends.back())) return Contents{};
+    next_piece_ = pieces.after[replayed.ends.back()];
+    return std::move(replayed.contents);
+  });
 }
 
 /// The old log is kept under another prefix, and one record then replaces all that it says.

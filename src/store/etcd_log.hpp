@@ -19,6 +19,9 @@ class EtcdLog {
   /// Call it first.
   Result<Contents> read();
 
+  /// For a standby, whose `term` is empty: what the whole records since the last call have written.
+  Result<Contents> read_more();
+
   /// Committed, failed or fenced.
   platform::DiskEvent commit(const Transaction& transaction);
 

@@ -59,7 +59,13 @@ void Store::tell(platform::DiskEvent event) {
 
 void Store::publish(Notice notice) {
   const std::scoped_lock lock(mutex_);
+  notice.members = std::move(notice_.members);
   notice_ = std::move(notice);
+}
+
+void Store::note_member(const std::string& address, bool answers) {
+  const std::scoped_lock lock(mutex_);
+  notice_.members[address] = answers;
 }
 
 }  // namespace corvane::store

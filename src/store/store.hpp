@@ -45,6 +45,7 @@ class Store final : public platform::Disk {
   std::optional<Transaction> await_commit(Duration longest, const std::stop_token& stop);
   void tell(platform::DiskEvent event);
   void publish(Notice notice);
+  void note_member(const std::string& address, bool answers);
   bool is_deaf() const { return deaf_; }
 
  private:

@@ -64,6 +64,15 @@ def test_systemd_accepts_the_units_and_only_controllers_get_the_shows_key(tmp_pa
         assert "DynamicUser: yes" in loaded.stdout and f"Wants={unit}" in (units / "corvane.target").read_text()
 
 
+def test_a_controllers_unit_gets_as_far_as_its_interfaces(tmp_path):
+    deployed(tmp_path, with_amplifiers(tmp_path), racks_for().replace('red = "r"', 'red = "no-such-card"'))
+    etc = tmp_path / "out/control-1/etc"
+    command = (etc / "systemd/system/corvane-controller@.service.d/20-node.conf").read_text().rpartition("ExecStart=corvane")[2]
+    words = command.replace("%d/%j", "nodes/control-1").replace("%j", "controller").replace("/etc", str(etc)).split()
+    done = subprocess.run(("env", f"STATE_DIRECTORY={tmp_path}", CORVANE, *words), cwd=etc / "corvane", capture_output=True, text=True)
+    assert "no-such-card" in done.stderr
+
+
 def test_deploying_again_keeps_the_keys_and_leaves_each_node_with_its_disk(tmp_path):
     def homes(machines):
         index = deployed(tmp_path, CLUB, f'machine = [{{ name = "m{{1..{machines}}}", cores = 4 }}]')

@@ -4,7 +4,7 @@ import json
 import shutil
 
 import pytest
-from deployment import MACHINES, SHOW, await_members, certificate_in, deployed, servers_in, status_of
+from deployment import MACHINES, SHOW, await_members, certificate_in, crew_command, deployed, servers_in, status_of
 from namespaces import open_hall
 from pace import CONTENT
 from product import CORVANE, as_file
@@ -85,3 +85,42 @@ def test_a_standby_keeps_a_changed_key_when_its_folder_is_copied_again(servers, 
         server.power_off()
     b.install()
     await_success(d, "output", "mute", "amp-2")
+
+
+def test_the_log_and_a_pending_mute_outlast_the_adding_of_a_second_controller(tmp_path):
+    write_noise(tmp_path / "music.wav")
+    alone = as_file(SHOW.replace("control-{1..2}", "control-1"), tmp_path / "show.toml")
+    with open_hall(tmp_path, own_mounts=True) as hall:
+        machines = [server.install() for server in servers_in(hall, deployed(tmp_path, alone, MACHINES.replace(', holds = ["control-2"]', "")))]
+        _, b, _, d = machines
+        await_success(d, "output", "unmute", "amp-2", "--id", "alone")
+        d.power_off()
+        CONTENT.wait_for(lambda: "It completes by itself" in d.run(*crew_command(tmp_path, "output", "mute", "amp-2", "--wait", 0)).stdout, 30)
+        await_success(d, "output", "unmute", "amp-1")
+        b.nodes = deployed(tmp_path, as_file(SHOW, alone), MACHINES)["machines"][1]["nodes"]
+        for server in machines:
+            server.power_off()
+        for server in machines:
+            server.install()
+            if server is b:  # Else a stalled host would decide who founds the store.
+                b.services[-1].process.kill()
+        assert "alone" in logged(d)
+        CONTENT.wait_for(lambda: all(it["muted"] for it in json.loads(await_success(d, "output", "list", "amp-2", "--json"))["outputs"]), 30)
+
+
+def test_a_renamed_standby_is_heard_though_its_file_has_lost_the_was(servers, tmp_path):
+    a, b, _, d = servers
+    renamed = SHOW.replace('"control-{1..2}",', '"control-1", switch = "core" }, { name = "spare", was = "control-2",')
+    await_success(d, "show", "apply", as_file(renamed, tmp_path / "show.toml"))
+    etc = tmp_path / "out/b/etc/corvane"
+    as_file(renamed.replace(' was = "control-2",', ""), etc / "show.toml")
+    as_file((etc / "nodes/control-2.toml").read_text().replace("control-2", "spare"), etc / "nodes/control-2.toml")
+    for server in a, b:
+        server.power_off()
+    a.install()
+    CONTENT.wait_for(lambda: "Waiting for spare" in await_success(d, "key", "status"), 30)
+    b.install()
+    CONTENT.wait_for(lambda: "up to date" in await_success(d, "key", "status"), 30)
+
+    b.must(CORVANE, "key", "change", b.etc / "show.key")
+    CONTENT.wait_for(lambda: "Generation 2 waits" in await_success(d, "key", "status"), 30)

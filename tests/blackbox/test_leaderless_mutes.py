@@ -4,15 +4,18 @@ import contextlib
 import itertools
 
 import pytest
+from browser import chromium
 from etcd_cluster import NAMES, Cluster
 from live import PATIENCE_S, eventually, rig_module, running, sleep
 from patching import apis_of, show_file
-from product import key_file
+from product import as_file, key_file
 from test_boxes import plug_in
 from test_successor_clients import StillOpen
+from test_zone_tokens import GUEST, OPERATOR, SHOW, TOKENS
 
 pytestmark = rig_module("leaderless-mutes")
 
+OPEN_BUG = pytest.mark.xfail(reason="an open bug", strict=True, raises=StillOpen)
 BYTES_IN_100_MS = 4800 * 8 * 3
 
 
@@ -23,19 +26,28 @@ def spells_of_sound(wav):
 
 
 class Plant:
-    def __init__(self, rig, etcd):
-        self.rig, self.etcd, self.apis = rig, etcd, apis_of(rig).values()
+    def __init__(self, rig, etcd, token=None):
+        self.rig, self.etcd, self.apis = rig, etcd, apis_of(rig, token=token).values()
 
     def leader(self):
         return eventually(lambda: next((each for each in self.apis if each.get("/controller")["leading"] and each.is_settled()), None))
 
-    def edit_with_no_quorum(self, has_led, *edits):
+    def lose_quorum(self):
+        eventually(lambda: len({each.get("/health")["show_version"] for each in self.apis}) == 1)
+        self.etcd.cut.update(NAMES[:2])
+        eventually(lambda: all("etcd at" in each.send("GET", "/routes").json.get("error", "") for each in self.apis))
+
+    def edit_with_no_quorum(self, has_led, *edits, restarts=False):
         first = self.leader()
         api = next(each for each in self.apis if (each is first) == has_led)
         eventually(self.rig.is_playing)
         sleep(1)
-        self.etcd.cut.update(NAMES[:2])
-        eventually(lambda: all("etcd at" in each.send("GET", "/routes").json.get("error", "") for each in self.apis))
+        self.lose_quorum()
+        if restarts:
+            self.rig.fault("power-off", "node=control-*", "for=1s")
+            sleep(3)
+            eventually(lambda: "No controller is known" in self.rig.ask("alarm", "list", "--wait", 0, "--controller", api.address.geturl()).stdout,
+                       explain=lambda: self.rig.ask("status").stdout)
         for edit in edits:
             assert api.send("POST", "/outputs", {"edits": [{"receiver": "array", **edit}]}).status == 503
             sleep(1)
@@ -76,12 +88,58 @@ def test_a_standbys_mute_reaches_outputs_that_its_file_lacks(tmp_path):
         assert len(plant.leader().get("/outputs?receiver=array")["outputs"]) == 10
 
 
-@pytest.mark.xfail(reason="an open bug", strict=True, raises=StillOpen)
-def test_a_standbys_mute_reaches_a_spare_without_etcds_quorum(tmp_path):
+@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=OPEN_BUG)])
+def test_a_standbys_mute_reaches_a_spare_without_etcds_quorum(tmp_path, restarts):
     with two_controllers(tmp_path, "--also", tmp_path / "show.toml") as plant:
         plug_in(plant.rig, plant.leader(), "spare-1", "array")
         assert plant.rig.ask("box", "replace", "array", "spare-1", "--wait", PATIENCE_S).returncode == 0
-        plant.edit_with_no_quorum(False, {"muted": True})
+        plant.edit_with_no_quorum(False, {"muted": True}, restarts=restarts)
         sleep(3)
         if plant.levels() != {(True, 0)}:
             raise StillOpen(plant.levels())
+
+
+def test_a_guest_mutes_only_her_zone_without_etcds_quorum(tmp_path):
+    show, tokens = as_file(SHOW, tmp_path / "show.toml"), as_file(TOKENS, tmp_path / "tokens")
+    with Cluster(tmp_path) as etcd, running("up", show, "--key", key_file(tmp_path), "--store", etcd.url, "--tokens", tokens) as rig:
+        plant, guest = Plant(rig, etcd, OPERATOR), apis_of(rig, token=GUEST)["control"]
+        plant.leader()
+        plant.lose_quorum()
+        for receiver in "array", "*", "wedge":
+            answer = guest.send("POST", "/outputs", {"edits": [{"receiver": receiver, "muted": True}]})
+            assert ("being sent" in answer.json["error"]) == (receiver == "wedge")
+        sleep(1)
+        etcd.cut.clear()
+        eventually(lambda: {each["receiver"] for each in plant.leader().get("/outputs")["outputs"] if each["muted"]} == {"wedge"})
+
+
+def test_the_crew_is_told_of_each_member_of_etcd_that_goes(tmp_path):
+    with two_controllers(tmp_path) as plant:
+        def notes(path):
+            return " ".join(plant.leader().send("GET", path).json.get("notes", ["etcd"]))
+
+        eventually(lambda: "etcd" not in notes("/what-if?event=power-off%20node%3Darray"))
+        eventually(lambda: "Another is running" in notes(f"/what-if?event=power-off%20node%3D{plant.leader().get('/controller')['name']}"))
+        plant.etcd.kill(NAMES[0])
+        eventually(lambda: "2 of 3. If this stops 1 of them" in notes("/what-if?event=power-off%20node%3Darray"))
+        eventually(lambda: notes("/health").count("is away") == 1)
+        plant.lose_quorum()
+        eventually(lambda: "No controller is known to lead" in plant.rig.ask("alarm", "list", "--wait", 0).stdout)
+
+
+def test_the_console_mutes_and_takes_that_back_without_etcds_quorum(tmp_path):
+    with two_controllers(tmp_path, "--out", tmp_path / "out", "--listen", "array") as plant, chromium() as page:
+        page.open(plant.leader().address.geturl())
+        page.shows("#verdict", "Protected")
+        page.go("outputs")
+        plant.lose_quorum()
+        page.shows("#news", "Nothing but mutes")
+        for verb, news in ("Mute", "but is not saved"), ("Unmute", "it takes back only"):
+            page.press(f"{verb} all")
+            page.press(f"{verb} now")
+            page.shows("#news", news)
+            sleep(1)
+        plant.etcd.cut.clear()
+        eventually(lambda: plant.levels() == {(False, 0)})
+        plant.rig.interrupt()
+    assert spells_of_sound(tmp_path / "out" / "listen" / "array.wav") == 2

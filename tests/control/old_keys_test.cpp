@@ -221,6 +221,16 @@ TEST_F(OldKeys, ARetiredKeyStaysSoThoughTheStoreIsLostWhileANodeIsOff) {
   EXPECT_EQ(restarted.keys().oldest_accepted, 2);
 }
 
+TEST_F(OldKeys, AKeyThatTheFileRetiresIsNotBelievedOnAnEmptyStore) {
+  change_keys(true);
+  controller.on_opened({});
+  Host stranger{show_keys().for_box("stranger")};
+  EXPECT_FALSE(is_believed(stranger, 1000));
+  EXPECT_FALSE(is_believed(stolen, 1000));
+  send_bulletins(stolen, kStolen);
+  EXPECT_EQ(newest(stolen), 1);
+}
+
 TEST_F(OldKeys, ARemovedBoxCannotRetireAKey) {
   controller.on_opened({});
   change_keys();

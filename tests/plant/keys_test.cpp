@@ -188,6 +188,16 @@ TEST_F(KeyChange, ABoxWithOnlyTheNewestKeyIsGivenTheOneThatAnAbsentBoxHas) {
   EXPECT_EQ(held["gm-2"], (Generations{1, 2}));
 }
 
+TEST_F(KeyChange, BoxesThatMissedAChangeLockToANewKeyFileWhenAControllerIsInReach) {
+  gets_newest_only = "gm-1";
+  rehearse(R"(
+    duration = "18s"
+    event = [{ at = "3s", do = "power-off", node = ["amp-*", "field-*", "foyer-*"], for = "9s" },
+             { at = "4s", do = "change-keys" },
+             { at = "7s", do = "power-off", node = ["gm-1", "controller-*"], for = "1s" }])");
+  for (const char* name : {"gm-1", "amp-1", "amp-6"}) EXPECT_EQ(last_state_of(name), timing::LockState::locked) << name;
+}
+
 TEST_F(KeyChange, ARecordingGivesNoOlderKeyToABoxThatHasLostItsDisk) {
   for (const char* name : {"amp-5", "gm-2", "foyer-red"}) {
     held.clear();

@@ -106,7 +106,8 @@ const useOutputs = (query: string | null, changes: Changes) =>
   usePoll<{ outputs: Output[]; total: number }>(query && `/outputs?limit=${mostRows}&${query}`, 500, changes.news).value;
 
 export function Outputs({ live, subject }: { live: Live; subject?: string }) {
-  const changes = useChanges();
+  const usual = useChanges();
+  const changes: Changes = { ...usual, send: (change) => usual.send({ ...change, isLeaderless: live.onlyMutes }) };
   const [search, setSearch] = useState<string | null>(null);
   const [asking, setAsking] = useState<"Mute" | "Unmute" | null>(null);
   const words = search?.trim();
@@ -130,7 +131,7 @@ export function Outputs({ live, subject }: { live: Live; subject?: string }) {
           onInput={(event) => (setSearch(event.currentTarget.value), setAsking(null))}
         />
         {(["Mute", "Unmute"] as const).map((verb) => (
-          <button disabled={!!live.forbidden || !areAllShown} onClick={() => setAsking(verb)}>
+          <button disabled={(!!live.forbidden && !live.onlyMutes) || !areAllShown} onClick={() => setAsking(verb)}>
             {verb} {receiver === "*" ? "all" : "these"}
           </button>
         ))}

@@ -321,8 +321,8 @@ Reply Controller::submit(const Request& request) {
           trouble_.empty() ? "this controller does not lead" : "the controller cannot open its store: " + trouble_};
 }
 
-std::size_t Controller::mute_without_leader(const Request& request) {
-  return term_ || rivals_ ? 0 : leaderless_mutes_.submit(request, now_());
+std::size_t Controller::mute_without_leader(const Request& request, std::optional<ShowVersion> up_to) {
+  return term_ || rivals_ ? 0 : leaderless_mutes_.submit(request, up_to, now_());
 }
 
 std::optional<Reply> Controller::reply(std::string_view id) const {

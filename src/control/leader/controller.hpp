@@ -51,6 +51,7 @@ class Controller final : public ControllerApi {
 
   /// `cluster` tells the servers that keep a shared store from any others.
   void on_opened(const Contents& contents, std::uint64_t cluster = 0);
+  void on_followed(const Contents& contents);
   void on_committed();
   void on_failed(std::string why);
   void on_fenced();
@@ -63,7 +64,7 @@ class Controller final : public ControllerApi {
   bool is_deaf() const { return term_ ? now_() - heard_ > 2s : has_store_ && !rivals_; }
 
   Reply submit(const Request& request) override;
-  std::size_t mute_without_leader(const Request& request) override;
+  std::size_t mute_without_leader(const Request& request, std::optional<ShowVersion> up_to = {}) override;
   std::optional<Reply> reply(std::string_view id) const override;
   Ticket ticket() const override;
   std::shared_ptr<const StoredShow> show() const override { return stored_; }

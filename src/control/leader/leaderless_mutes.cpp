@@ -23,7 +23,7 @@ constexpr std::size_t kMostMatches = 1 << 20;
 
 }  // namespace
 
-std::size_t LeaderlessMutes::submit(const Request& request, LocalTime now) {
+std::size_t LeaderlessMutes::submit(const Request& request, std::optional<ShowVersion> up_to, LocalTime now) {
   if (!is_of_mutes(request) || request.at || !is_name(request.id)) return 0;
   const std::vector<OutputEdit>& edits = std::get<Patch>(request.action).settings;
   if (edits.size() * plant_.devices.size() > kMostMatches) return 0;
@@ -40,7 +40,7 @@ std::size_t LeaderlessMutes::submit(const Request& request, LocalTime now) {
     if (!fits) return 0;
   }
   is_crowded_ = plant_.has_crowded_trunk();
-  const Entry entry{key_of(request.id), digest_of_request(request)};
+  const Entry entry{.request = key_of(request.id), .digest = digest_of_request(request), .up_to = up_to};
   for (const auto& [device, own] : parts) add(*device, entry, own, now);
   return parts.size();
 }
@@ -95,6 +95,7 @@ void LeaderlessMutes::hear(Uid receiver, const Status& status, LocalTime now) {
   for (Entry& entry : entries_.at(receiver)) {
     if (std::exchange(entry.sent_to, status.device) != status.device) entry.copies = 0;
     if (now >= entry.until || entry.copies == kCopies) continue;
+    if (entry.up_to && status.show.version > *entry.up_to) continue;
     ++entry.copies;
     proto::EarlyMutes::Mute& mute = *early.add_mutes();
     mute.set_request(entry.request);

@@ -18,7 +18,7 @@ class LeaderlessMutes {
   LeaderlessMutes(const Plant& plant, KeyServer& sender, Life life) : plant_(plant), sender_(sender), asked_{life, 0} {}
 
   /// Returns how many receivers the request names. Zero unless it only mutes and unmutes, and all its edits fit.
-  std::size_t submit(const Request& request, LocalTime now);
+  std::size_t submit(const Request& request, std::optional<ShowVersion> up_to, LocalTime now);
 
   void hear(Uid receiver, const Status& status, LocalTime now);
   LocalTime run(LocalTime now);
@@ -32,6 +32,7 @@ class LeaderlessMutes {
     std::vector<bool> unmuted{};
     std::set<std::string> names{};  ///< by which it means the receiver
     LocalTime until{};              ///< it is sent no later
+    std::optional<ShowVersion> up_to{};
     Life sent_to = 0;
     int copies = 0;  ///< to that life of the receiver
   };

@@ -164,6 +164,14 @@ std::optional<KeyServer::Generations> KeyServer::wanted(LocalTime now) const {
   return Generations{next, std::max(oldest, oldest_accepted_), mark_of(*ring.find(next))};
 }
 
+Generation KeyServer::oldest_accepted() const {
+  Generation oldest = oldest_accepted_;
+  for (const KeyGeneration& each : keys_.ring().generations) {
+    if (each.retired) oldest = std::max(oldest, each.number + 1);
+  }
+  return oldest;
+}
+
 void KeyServer::retire_before(Generation oldest) {
   if (oldest <= oldest_accepted_ || !keys_.ring().find(oldest)) return;
   oldest_accepted_ = oldest;
@@ -173,6 +181,9 @@ void KeyServer::retire_before(Generation oldest) {
 KeyProgress KeyServer::progress() const {
   KeyProgress progress{
       keys_.ring().newest().number, in_use_, std::max(oldest_accepted_, keys_.ring().oldest().number), {}, trouble_};
+  for (const auto& [node, peer] : peers_) {
+    if (peer.member.is_controller()) progress.newest = std::max(progress.newest, peer.reported.newest);
+  }
   for (const auto& [node, peer] : peers_) {
     const bool lacks = peer.reported.saved < progress.newest;
     const bool keeps_retired = !peer.member.is_controller() && peer.reported.oldest < oldest_accepted_;

@@ -34,7 +34,8 @@ class KeyServer {
   /// What the key file and the nodes' reports call for, if that is more than is served.
   std::optional<Generations> wanted(LocalTime now) const;
 
-  Generation oldest_accepted() const { return oldest_accepted_; }
+  /// The file's word counts too, since the store may have lost a retirement.
+  Generation oldest_accepted() const;
 
   enum class Standing : std::uint8_t {
     member,    ///< the signer may speak for the node that it names

@@ -10,6 +10,8 @@ export interface Change {
   method?: string;
   body?: object;
   patienceMs?: number;
+  /** A mute or an unmute that was made while no controller led. */
+  isLeaderless?: boolean;
   /** The outputs that it may alter. Without them it cannot be undone. */
   touches?: Outputs[];
   /** Changes of one queue keep their order. */
@@ -158,7 +160,7 @@ async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>)
   const report = (outcome: string, reason?: string) =>
     (turn === desk.sending || outcome !== "pending") && tell(label, outcome, reason);
   // It keeps its ticket until that is turned away, so that a new leader knows it for a retry.
-  let sentUnder = ticket;
+  let sentUnder = mine.change.isLeaderless ? "none" : ticket;
   for (report("pending"); ; ) {
     try {
       await awaitTurn(mine);
@@ -171,10 +173,14 @@ async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>)
     } catch (error) {
       if (error instanceof Refusal && error.status !== 503 && error.status !== 307)
         return report("not acknowledged", error.message);
+      // With no leader nothing is accepted, so a mute must make way for the next, and an unmute must not linger.
+      const isOvertaken = open.some((it) => it.change.isLeaderless && ahead(it).includes(mine));
+      const wasSent = error instanceof Refusal && error.message.startsWith("no controller is known to lead");
+      if (isOvertaken || (wasSent && label.startsWith("Unmute"))) return report("not acknowledged", (error as Error).message);
       for (const each of [...ahead(mine), mine]) each.accepted = false;
       mine.isPutOff = error instanceof Refusal && error.status === 503;
-      if (mine.isPutOff) sentUnder = ticket;
-      const why = mine.isPutOff && isApply(mine.change) ? (error as Refusal).message : "the controller is not answering";
+      if (mine.isPutOff && !wasSent) sentUnder = ticket;
+      const why = wasSent || (mine.isPutOff && isApply(mine.change)) ? (error as Refusal).message : "the controller is not answering";
       report("pending", `${why}; it will be sent again`);
       await pause(500);
     }
