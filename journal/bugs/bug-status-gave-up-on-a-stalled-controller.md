@@ -1,6 +1,6 @@
 # `corvane status` failed when the controller was held up for 0.8 s
 
-**Seen.** Once, at the end of a night, within seconds of a stall of the host. Stopping a controller for 2 s repeats it. That night's output was not kept, so it may have had another cause.
+**Seen.** Once, at the end of a night, within seconds of a stall of the host. That night's output was not kept, so it may have had another cause.
 
 **Found by.** [A check of the promises](../promise-check-7.md).
 
