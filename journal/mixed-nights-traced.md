@@ -57,3 +57,6 @@ We printed the rack's table and the checker's model side by side at each step, a
 Other batches found more routes that nobody asked for. In 611000238 a rack's mailbox stood still for 6 s, and the version that removed its route waited in it.
 In 611000211 a box with only a file was not given the show. Neither is traced further, nor is 541000303.
 560007133 now fails later in its night, by a route that played 100 ms past an apply's answer. That is not traced.
+
+With all these mends, a batch from 570002000 was stopped after about 470 nights. Five failed, and none is traced: 570002023 and 570002276 (a latency), 570002170 (a late start),
+570002244 (a box with a foreign disk went on playing its file) and 570002460. The second and third fail at `91d422ea` too.

@@ -120,5 +120,19 @@ TEST_F(ARackThatStarts, InTheMiddleOfASwapWaitsAMomentForTheNewStreamOnceItHasSh
   }
 }
 
+TEST_F(ARackThatStarts, DISABLED_AfterOneSwapToAStreamThatCameAndDiedIsSilentLikeItsNeighbours) {
+  model.node(0).power_off();
+  const Reply reply = ask(Edit{Verb::swap, "*", 0, "mix-1"});
+  ASSERT_EQ(playing(1), Feeds{stereo(0, 1)});
+  model.silent_streams = {1};
+  model.run_for(2s);
+  model.node(0).power_on();
+  model.on_tick = [&] { ASSERT_NE(playing(0), Feeds{stereo(0, 0)}); };
+  EXPECT_EQ(outcome_after(3s, reply), Outcome::pending);
+  EXPECT_EQ(playing(0), playing(1));
+  model.silent_streams = {};
+  EXPECT_EQ(outcome_after(1s, reply), Outcome::acknowledged);
+}
+
 }  // namespace
 }  // namespace corvane::control::test
