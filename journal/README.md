@@ -175,8 +175,9 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [saved-fixes](saved-fixes.md) | Taking the fixes out of work that failed CI |
 | [costs-of-the-fixes](costs-of-the-fixes.md) | What the fixes after `f7a7247f` cost |
 | [exemptions](exemptions.md) | Everything that the checker excuses has a name and a count |
-| [test-review-4](test-review-4.md), [5](test-review-5.md), [6](test-review-6.md), [7](test-review-7.md) | Four more reviews of changed tests |
-| [mixed-nights](mixed-nights.md) | Random nights with all features combined, and the cause of each failure |
+| [test-review-4](test-review-4.md), [5](test-review-5.md), [6](test-review-6.md), [7](test-review-7.md), [8](test-review-8.md) | More reviews of changed tests |
+| [security-limits-tried](security-limits-tried.md) | The stated limits of security, run against the promises |
+| [mixed-nights](mixed-nights.md), [traced](mixed-nights-traced.md) | Random nights with all features combined, and the cause of each failure |
 | [no-copy-survives](no-copy-survives.md), [receiver-limits](receiver-limits.md) | What a controller and a receiver cannot know. The seventh review says which arguments hold |
 | [promise-check-9](promise-check-9.md), [10](promise-check-10.md) | Promise checks 9 and 10 |
 | [promise-check-8](promise-check-8.md) | Promise check 8 |

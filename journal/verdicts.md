@@ -7,26 +7,27 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 |---|---|---|
 | KB1 | mended | [fresh-nights](fresh-nights.md); `test_a_controller_on_an_old_store_…` |
 | KB2 | mended | [forced-apply-rested-on-the-store](bugs/bug-forced-apply-rested-on-the-store.md) |
-| KB3 | open in part | Mended unless the rack is playing before it hears a device with a table: [empty-disk-sounds-a-muted-output](bugs/bug-empty-disk-sounds-a-muted-output.md), [blank-rack-boots-first](bugs/bug-blank-rack-boots-first.md) |
+| KB3 | open in part | Mended unless every running box is blank: [empty-disk-sounds-a-muted-output](bugs/bug-empty-disk-sounds-a-muted-output.md), [blank-rack-boots-first](bugs/bug-blank-rack-boots-first.md) |
 | KB4 | open in part | Mended unless the store is lost between the steps: [half-done-restore-never-ended](bugs/bug-half-done-restore-never-ended.md) |
 | KB5 | not reproduced | Their tests of `c984229` pass unchanged: [no-copy-survives](no-copy-survives.md) |
 | KB6 | open in part | An alarm if both copies are empty: [table-is-lost-without-a-word](bugs/bug-table-is-lost-without-a-word.md), [no-copy-survives](no-copy-survives.md) |
 | KB7 | mended | [files-and-programs](files-and-programs.md) |
 | KB8 | mended | [failover-is-forgotten-with-no-controller](bugs/bug-failover-is-forgotten-with-no-controller.md) |
 | KB9 | open in part | Only takes: [take-is-lost-without-a-word](bugs/bug-take-is-lost-without-a-word.md) |
+| KB10 | open in part | Mended on one store. The 200 while `pending` stays: [nmos-restart-forgets-what-clients-were-told](bugs/bug-nmos-restart-forgets-what-clients-were-told.md) |
 | KB11 | mended | [heat-hides-a-turning-delay](bugs/bug-heat-hides-a-turning-delay.md) |
 | KB12 | mended | [heat-hides-a-turning-delay](bugs/bug-heat-hides-a-turning-delay.md) |
-| KB13 | open in part | [island-with-every-device-of-its-file](bugs/bug-island-with-every-device-of-its-file.md) |
-| KB14 | open in part | [declaration-came-back-from-an-older-disk](bugs/bug-declaration-came-back-from-an-older-disk.md), [copy-voted-among-many-voters](bugs/bug-copy-voted-among-many-voters.md) |
+| KB13 | open in part | The rest is argued, and no fix was built: [island-with-every-device-of-its-file](bugs/bug-island-with-every-device-of-its-file.md), [look-alikes](look-alikes.md) |
+| KB14 | open in part | A further fix kept a healthy load-in from locking, and was undone: [declaration-came-back-from-an-older-disk](bugs/bug-declaration-came-back-from-an-older-disk.md), [copy-voted-among-many-voters](bugs/bug-copy-voted-among-many-voters.md) |
 | KB15 | mended | [files-and-programs](files-and-programs.md) |
 | KB16 | open in part | As KB3 for an empty disk. An old one: [receiver-limits](receiver-limits.md) |
 | KB17 | mended | [files-and-programs](files-and-programs.md) |
-| KB18 | open in part | The late route: [apply-was-acknowledged-at-a-removed-rack](bugs/bug-apply-was-acknowledged-at-a-removed-rack.md). A start amid a pending swap is unchanged |
-| KB19 | open | The argument [holds in part](test-review-7.md): [receiver-limits](receiver-limits.md) |
-| KB20 | open | Following the neighbours made three worse bugs, and was undone: [missed-latency-echoes-for-ever](bugs/bug-missed-latency-echoes-for-ever.md) |
-| KB21 | open | The argument that no fix is possible [does not hold](test-review-7.md), and none was tried: [look-alikes](look-alikes.md) |
+| KB18 | mended | [apply-was-acknowledged-at-a-removed-rack](bugs/bug-apply-was-acknowledged-at-a-removed-rack.md), [starting-rack-sounded-a-swaps-old-route](bugs/bug-starting-rack-sounded-a-swaps-old-route.md) |
+| KB19 | open in part | A receiver that heard the move marks it: [foreign-move-has-no-mark](bugs/bug-foreign-move-has-no-mark.md) |
+| KB20 | open in part | Mended unless every device that knows has restarted: [missed-latency-echoes-for-ever](bugs/bug-missed-latency-echoes-for-ever.md) |
+| KB21 | open | Argued again, and no fix was built: [look-alikes](look-alikes.md) |
 | KB22 | open | A common course without a quorum did not help: [look-alikes](look-alikes.md) |
-| KB23 | open | The argument that no fix is possible [does not hold](test-review-7.md), and none was tried: [look-alikes](look-alikes.md) |
+| KB23 | open | Two attempts failed: [look-alikes](look-alikes.md) |
 | KB24 | mended | [fileless-boxes-voted-for-the-wrong-show](bugs/bug-fileless-boxes-voted-for-the-wrong-show.md) |
 | KB25 | open in part | [command-with-an-id-sends-no-ticket](bugs/bug-command-with-an-id-sends-no-ticket.md), [late-scene-request-ran-at-a-new-rack](bugs/bug-late-scene-request-ran-at-a-new-rack.md), [no-copy-survives](no-copy-survives.md) |
 | KB26 | open | The argument that no fix is possible [does not hold](test-review-7.md), and none was tried: [no-copy-survives](no-copy-survives.md) |
@@ -34,10 +35,11 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | KB28 | mended | [files-and-programs](files-and-programs.md) |
 | KB29 | open in part | [overwritten-wav-keeps-its-length](bugs/bug-overwritten-wav-keeps-its-length.md) |
 | KB30 | mended | [stall-selects-a-recorders-backup](bugs/bug-stall-selects-a-recorders-backup.md) |
+| KB31 | open | Stated limits. What was run broke no promise, and nothing was changed: [security-limits-tried](security-limits-tried.md) |
 | KB32 | open | The argument [holds in part](test-review-7.md): [receiver-limits](receiver-limits.md) |
 | KB33 | not reproduced | Their tests of `c984229` pass unchanged: [no-copy-survives](no-copy-survives.md) |
 | KB34 | mended | [retry-was-refused-at-a-removed-rack](bugs/bug-retry-was-refused-at-a-removed-rack.md) |
-| KB35 | open | The argument [holds in part](test-review-7.md): [no-copy-survives](no-copy-survives.md) |
+| KB35 | open in part | Mended where the keepers or another store have the first try: [retry-after-a-lost-store-changed-its-outcome](bugs/bug-retry-after-a-lost-store-changed-its-outcome.md) |
 | KB36 | mended | [waits](waits.md) |
 | KB37 | mended | [waits](waits.md) |
 | KB38 | mended | [waits](waits.md) |
@@ -46,56 +48,70 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | KB42 | mended | [fresh-nights](fresh-nights.md); `power_up_test.cpp` |
 | KB43 | open in part | The early recall is mended: [fresh-nights](fresh-nights.md). The other listing is not traced |
 | KB44 | open in part | [lone-controller-listed-its-file](bugs/bug-lone-controller-listed-its-file.md). The routes under old names were not tried again |
-| KB45 | open in part | One cause: [bad-stamps-hid-heat-from-the-bound](bugs/bug-bad-stamps-hid-heat-from-the-bound.md). The old seeds pass |
+| KB45 | mended | Two causes, and the old seeds pass: [bad-stamps-hid-heat-from-the-bound](bugs/bug-bad-stamps-hid-heat-from-the-bound.md), [first-exchange-after-a-gap-was-believed](bugs/bug-first-exchange-after-a-gap-was-believed.md) |
 | KB46 | open | The argument [holds in part](test-review-7.md): [no-copy-survives](no-copy-survives.md) |
+| KB47 | mended | [check-passed-four-bad-nights](bugs/bug-check-passed-four-bad-nights.md) |
 | KB48 | open in part | [fresh-nights](fresh-nights.md), [mixed-nights](mixed-nights.md). The seeds that still fail are expected failures |
 | KB49 | open in part | `wrong-time` is mended: `clock_alarms_test.cpp`. Eight returns of a machine gave no gap, but at a latency of 2 s |
-| KB50 | open | Only read. Metering every sample needs a quicker pass |
+| KB50 | mended | [wide-device-missed-a-clip](bugs/bug-wide-device-missed-a-clip.md) |
+| KB51 | open in part | PTP one way is mended. Two ends cannot see the rest: [network-test-tried-ptp-one-way](bugs/bug-network-test-tried-ptp-one-way.md) |
 | KB52 | open in part | Replies say what to do, and the waits remain: [forced-apply-rested-on-the-store](bugs/bug-forced-apply-rested-on-the-store.md), [lone-controller-listed-its-file](bugs/bug-lone-controller-listed-its-file.md) |
 | KB53 | mended | [forced-apply-rested-on-the-store](bugs/bug-forced-apply-rested-on-the-store.md) |
 | KB54 | open in part | An alarm with a remedy: [unheard-leaders-outbid-each-other](bugs/bug-unheard-leaders-outbid-each-other.md) |
 | KB55 | open in part | Replies say what to do, and the waits remain: [forced-apply-rested-on-the-store](bugs/bug-forced-apply-rested-on-the-store.md), [lone-controller-listed-its-file](bugs/bug-lone-controller-listed-its-file.md) |
 | KB56 | mended | [files-and-programs](files-and-programs.md) |
+| KB57 | not reproduced | Its likely cause is mended: [status-gave-up-on-a-stalled-controller](bugs/bug-status-gave-up-on-a-stalled-controller.md) |
 | KB58 | mended | [deploy-leaves-etcd-open](bugs/bug-deploy-leaves-etcd-open.md) |
 | KB59 | mended | [a-node-with-no-key-obeyed-anybody](bugs/bug-a-node-with-no-key-obeyed-anybody.md) |
 | KB60 | mended | [deploy-sends-tokens-in-the-clear](bugs/bug-deploy-sends-tokens-in-the-clear.md) |
-| KB61 | open | By reading, none breaks a promise of [security.md](../docs/security.md). No fix was tried |
+| KB61 | open | Stated limits. What was run broke no promise, and nothing was changed: [security-limits-tried](security-limits-tried.md) |
 | KB62 | mended | [a-forged-osc-packet-muted-the-show](bugs/bug-a-forged-osc-packet-muted-the-show.md) |
 | KB63 | mended | [a-node-with-no-key-obeyed-anybody](bugs/bug-a-node-with-no-key-obeyed-anybody.md) |
 | KB64 | mended | [tokens-could-be-guessed-and-not-revoked](bugs/bug-tokens-could-be-guessed-and-not-revoked.md) |
-| KB65 | open | By reading, none breaks a promise of [security.md](../docs/security.md). No fix was tried |
-| KB66 | open | By reading, none breaks a promise of [security.md](../docs/security.md). No fix was tried |
-| KB67 | open | By reading, none breaks a promise of [security.md](../docs/security.md). No fix was tried |
+| KB65 | open in part | Mended for a retirement that the file records: [security-limits-tried](security-limits-tried.md) |
+| KB66 | open | Stated limits. What was run broke no promise, and nothing was changed: [security-limits-tried](security-limits-tried.md) |
+| KB67 | open | Stated limits. What was run broke no promise, and nothing was changed: [security-limits-tried](security-limits-tried.md) |
 | KB68 | mended | [local-users-trusted-each-other](bugs/bug-local-users-trusted-each-other.md) |
-| KB69 | open | By reading, none breaks a promise of [security.md](../docs/security.md). No fix was tried |
+| KB69 | open | Stated limits. What was run broke no promise, and nothing was changed: [security-limits-tried](security-limits-tried.md) |
 | KB70 | open in part | Mended for versions that leave the rack alone: [label-kept-a-starting-rack-silent](bugs/bug-label-kept-a-starting-rack-silent.md) |
 | KB71 | open in part | [fresh-nights](fresh-nights.md). The seeds that still fail are expected failures |
 | KB72 | not reproduced | Its four seeds pass |
+| KB73 | open in part | One cause: [packet-in-flight-cost-the-wait-of-675-ms](bugs/bug-packet-in-flight-cost-the-wait-of-675-ms.md) |
 | KB74 | open | The argument [holds in part](test-review-7.md): [receiver-limits](receiver-limits.md) |
 | KB75 | no fix is possible | The safe answer is given: [look-alikes](look-alikes.md), [checked](test-review-7.md) |
 | KB76 | open | The argument [holds in part](test-review-7.md): [look-alikes](look-alikes.md) |
 | KB77 | no fix is possible | The safe answer is given: [look-alikes](look-alikes.md), [checked](test-review-7.md) |
+| KB78 | open | Stated limits. What was run broke no promise, and nothing was changed: [security-limits-tried](security-limits-tried.md) |
 | KB79 | no fix is possible | The safe answer is given: [look-alikes](look-alikes.md), [checked](test-review-7.md) |
-| KB80 | open | By reading, none breaks a promise of [security.md](../docs/security.md). No fix was tried |
-| KB81 | open | The argument [holds in part](test-review-7.md): [look-alikes](look-alikes.md) |
-| KB82 | open | The argument that no fix is possible [does not hold](test-review-7.md), and none was tried: [look-alikes](look-alikes.md) |
+| KB80 | not reproduced | With a controller in reach: [security-limits-tried](security-limits-tried.md) |
+| KB81 | open in part | Mended behind transparent switches, for 64 clocks and one backup: [takeover-on-a-segment-cost-the-lock](bugs/bug-takeover-on-a-segment-cost-the-lock.md) |
+| KB82 | open | Argued again, and no fix was built: [look-alikes](look-alikes.md) |
 | KB83 | open | The argument [holds in part](test-review-7.md): [receiver-limits](receiver-limits.md) |
+| KB84 | not reproduced | A new node is refused. One that is in service starts, on purpose: `test_a_link_that_longer_headers_would_overfill_…` |
 | KB85 | no fix is possible | The safe answer is given, though it might take less than 3.2 s: [receiver-limits](receiver-limits.md), [checked](test-review-7.md) |
 | KB86 | open | The argument that no fix is possible [does not hold](test-review-7.md), and none was tried: [receiver-limits](receiver-limits.md) |
+| KB87 | open | Not tried. The manual says that such devices must be upgraded together |
 | KB88 | open in part | [a-restore-holds-up-a-mute](bugs/bug-a-restore-holds-up-a-mute.md) |
+| KB90 | open | Fewer Delay_Reqs lost the lock. The grid was not tried: [delay-reqs-and-the-cameras-grid](bugs/bug-delay-reqs-and-the-cameras-grid.md) |
 | KB92 | not reproduced | All seven seeds pass |
 | KB93 | mended | [alarm-test-lost-the-pages-poll](bugs/bug-alarm-test-lost-the-pages-poll.md) |
 | KB94 | mended | [acknowledged-patch-is-pending-again](bugs/bug-acknowledged-patch-is-pending-again.md), and KB93. The third test is not in the suite |
 | KB95 | mended | [saved-fixes](saved-fixes.md) |
 | KB96 | mended | [saved-fixes](saved-fixes.md) |
-| KB98 | open in part | Narrowed, but two of six lack a planted violation: [exemptions](exemptions.md) |
-| KB99 | open in part | Narrowed, but two of six lack a planted violation: [exemptions](exemptions.md) |
-| KB100 | open in part | Reviewed, and not all of it undone: [test-review-5](test-review-5.md) |
-| KB103 | open in part | Reviewed, and not all of it undone: [test-review-5](test-review-5.md) |
-| KB104 | open in part | Reviewed, and not all of it undone: [test-review-5](test-review-5.md) |
+| KB97 | mended | [no-reply-advised-box-replace](bugs/bug-no-reply-advised-box-replace.md) |
+| KB98 | mended | [test-review-8](test-review-8.md) |
+| KB99 | mended | [test-review-8](test-review-8.md) |
+| KB100 | mended | [test-review-8](test-review-8.md) |
+| KB101 | mended | [test-review-8](test-review-8.md) |
+| KB102 | open in part | [test-review-8](test-review-8.md) |
+| KB103 | mended | [test-review-8](test-review-8.md) |
+| KB104 | mended | [test-review-8](test-review-8.md) |
+| KB105 | open in part | [test-review-8](test-review-8.md) |
+| KB106 | open in part | [test-review-8](test-review-8.md) |
 | KB107 | open in part | [slow-syncs-broke-lockstep](bugs/bug-slow-syncs-broke-lockstep.md). `make realtime` was not run |
+| KB108 | mended | [test-review-8](test-review-8.md) |
 | KB109 to KB116 | open | They need speed work |
-| KB10, KB31, KB41, KB47, KB51, KB57, KB73, KB78, KB84, KB87, KB89, KB90, KB91, KB97, KB101, KB102, KB105, KB106, KB108 | open | No time |
+| KB41, KB89, KB91 | open | No time |
 | `a-large-plants-backup-cannot-be-restored` | mended | [large-backup-was-refused](bugs/bug-large-backup-was-refused.md) |
 | `a-viewers-exports-starve-an-apply` | mended | [exports-starve-an-apply](bugs/bug-exports-starve-an-apply.md) |
 | `abandoned-changes-lock-out-the-mute` | mended | [abandoned-changes-lock-out-the-mute](bugs/bug-abandoned-changes-lock-out-the-mute.md) |
@@ -178,12 +194,12 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | `first-deploy-after-an-upgrade-misses-a-swap` | mended | [deploy-guesses-at-former-names](bugs/bug-deploy-guesses-at-former-names.md) |
 | `gst-screen-is-silent-until-a-picture-comes` | mended | [gstreamer-moves-sound](bugs/bug-gstreamer-moves-sound.md) |
 | `gst-seek-cuts-the-start-of-the-cue` | mended | [gstreamer-clips-a-cue](bugs/bug-gstreamer-clips-a-cue.md) |
-| `idle-short-latency-rack-silences-a-late-program` | open | No time. Not traced |
+| `idle-short-latency-rack-silences-a-late-program` | mended | [idle-rack-silences-a-late-program](bugs/bug-idle-rack-silences-a-late-program.md) |
 | `inactive-leg-stops-every-backup` | mended | [inactive-leg-stopped-every-backup](bugs/bug-inactive-leg-stopped-every-backup.md) |
 | `jump-silences-a-deck-that-just-restarted` | mended | [jump-silences-playing-files](bugs/bug-jump-silences-playing-files.md) |
 | `keep-acknowledges-an-apply-that-it-ignores` | mended | [keep-overwrote-live-routes](bugs/bug-keep-overwrote-live-routes.md) |
 | `longer-delay-loses-a-programs-pictures` | mended | [swap-loses-a-programs-pictures](bugs/bug-swap-loses-a-programs-pictures.md) |
-| `narrow-nmos-cues-still-refuse-a-patch` | open | Made by arming activations early. Limits on their width and number did not end it |
+| `narrow-nmos-cues-still-refuse-a-patch` | open in part | Mended, but not at a successor: [nmos-early-cues-refuse-a-patch](bugs/bug-nmos-early-cues-refuse-a-patch.md) |
 | `narrower-backup-strips-a-whole-scene-route` | mended | [narrower-backup-strips-a-scene](bugs/bug-narrower-backup-strips-a-scene.md) |
 | `new-delay-misses-a-sheets-silent-outputs` | mended | [new-device-delay-misses-live-routes](bugs/bug-new-device-delay-misses-live-routes.md) |
 | `new-delay-misses-an-upgraded-racks-silent-outputs` | mended | [new-device-delay-misses-live-routes](bugs/bug-new-device-delay-misses-live-routes.md) |
@@ -256,29 +272,58 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | `etcd-never-starts-with-debians-hosts-file` | mended | [etcd-and-debians-hosts-file](bugs/bug-etcd-and-debians-hosts-file.md) |
 | `a-service-without-tokens-refuses-the-crews-mute` | mended | It is meant, and now says what to do: [service-without-tokens-gave-no-remedy](bugs/bug-service-without-tokens-gave-no-remedy.md) |
 | `any-local-user-unmutes-by-osc` | mended | [any-local-user-unmuted-by-osc](bugs/bug-any-local-user-unmuted-by-osc.md) |
-| `leaderless-mute-misses-a-spare` | open | No time. A standby knows only its file's boxes: [no-mute-without-etcds-quorum](bugs/bug-no-mute-without-etcds-quorum.md) |
+| `leaderless-mute-misses-a-spare` | open in part | Mended unless the controller starts without a quorum: [a-standby-knew-only-its-file](bugs/bug-a-standby-knew-only-its-file.md) |
 | `leaderless-mute-lifts-itself-at-an-older-rack` | open | It needs the rack to be upgraded |
 | `returning-rack-plays-every-missed-scene` | mended | [starting-rack-played-every-missed-scene](bugs/bug-starting-rack-played-every-missed-scene.md) |
 | `files-new-route-ignores-its-delay` | mended | [new-route-had-a-dropped-routes-delay](bugs/bug-new-route-had-a-dropped-routes-delay.md) |
 | `removing-a-sounding-backup-is-not-refused` | mended | [sounding-backup-was-removed-unasked](bugs/bug-sounding-backup-was-removed-unasked.md) |
 | `cut-mp3-passes-plan-but-is-silent` | mended | [mp3s-stuttered-or-ended-early](bugs/bug-mp3s-stuttered-or-ended-early.md) |
-| `lock-flickers-under-an-accepted-delay` | open | No time: [test-review-7](test-review-7.md) |
+| `lock-flickers-under-an-accepted-delay` | mended | [accepted-delay-made-the-lock-flicker](bugs/bug-accepted-delay-made-the-lock-flicker.md) |
 | `stray-box-moves-a-restarted-racks-latency` | mended | By undoing the fix that made them: [missed-latency-echoes-for-ever](bugs/bug-missed-latency-echoes-for-ever.md) |
 | `neighbours-restart-moves-a-racks-latency` | mended | By undoing the fix that made them: [missed-latency-echoes-for-ever](bugs/bug-missed-latency-echoes-for-ever.md) |
 | `playing-blank-rack-withholds-its-backup` | mended | [blank-rack-withholds-its-backup](bugs/bug-blank-rack-withholds-its-backup.md) |
 | `unmute-sounds-a-moved-streams-old-sender` | mended | [unmute-sounds-a-moved-streams-old-sender](bugs/bug-unmute-sounds-a-moved-streams-old-sender.md) |
-| `blank-rack-that-boots-first-ignores-its-mute` | open | No fix was built: [blank-rack-boots-first](bugs/bug-blank-rack-boots-first.md) |
-| `switching-off-leaves-tomorrow-on-the-spare-desk` | open | Made by the fix of KB8. One attempt broke `keep`: [switching-off-is-a-failover](bugs/bug-switching-off-is-a-failover.md) |
+| `blank-rack-that-boots-first-ignores-its-mute` | mended | [blank-rack-boots-first](bugs/bug-blank-rack-boots-first.md) |
+| `switching-off-leaves-tomorrow-on-the-spare-desk` | open in part | Mended unless the show names a controller that never runs: [switching-off-is-a-failover](bugs/bug-switching-off-is-a-failover.md) |
 | `abandoned-restore-unmutes-a-renamed-rack` | mended | [abandoned-restore-unmuted-a-renamed-rack](bugs/bug-abandoned-restore-unmuted-a-renamed-rack.md) |
 | `second-restore-is-acknowledged-while-a-removed-rack-plays` | mended | [second-restore-ended-before-the-removal](bugs/bug-second-restore-ended-before-the-removal.md) |
 | `restore-silences-a-senders-spare` | mended | [restore-silenced-a-senders-spare](bugs/bug-restore-silenced-a-senders-spare.md) |
-| `apply-to-a-dark-plant-is-lost-at-a-restart` | open | No fix was tried: [apply-to-a-dark-plant-is-lost](bugs/bug-apply-to-a-dark-plant-is-lost.md) |
-| `one-empty-disk-locks-an-island` | open in part | The empty box itself still locks: [one-empty-disk-locked-an-island](bugs/bug-one-empty-disk-locked-an-island.md) |
-| `rack-never-locks-to-an-added-grandmaster` | open | Made by the fix of a false lock, which was worse: [rack-misses-an-added-grandmaster](bugs/bug-rack-misses-an-added-grandmaster.md) |
-| `delayed-witness-unlocks-the-whole-plant-at-failover` | open in part | [relaying-voter-lost-its-vote](bugs/bug-relaying-voter-lost-its-vote.md) |
+| `apply-to-a-dark-plant-is-lost-at-a-restart` | mended | [apply-to-a-dark-plant-is-lost](bugs/bug-apply-to-a-dark-plant-is-lost.md) |
+| `one-empty-disk-locks-an-island` | mended | [one-empty-disk-locked-an-island](bugs/bug-one-empty-disk-locked-an-island.md) |
+| `rack-never-locks-to-an-added-grandmaster` | mended | [rack-misses-an-added-grandmaster](bugs/bug-rack-misses-an-added-grandmaster.md) |
+| `delayed-witness-unlocks-the-whole-plant-at-failover` | mended | [relaying-voter-lost-its-vote](bugs/bug-relaying-voter-lost-its-vote.md) |
 | `swapped-jack-card-fails-for-ever` | mended | [jack-waits-for-a-replaced-card](bugs/bug-jack-waits-for-a-replaced-card.md) |
 | `apply-waits-for-a-replaced-jack-card` | mended | [jack-waits-for-a-replaced-card](bugs/bug-jack-waits-for-a-replaced-card.md) |
-| `deck-that-missed-a-jump-stops-the-others` | open | A hole in the fix of playback through jumps: [deck-that-missed-a-jump-stops-the-others](bugs/bug-deck-that-missed-a-jump-stops-the-others.md) |
+| `deck-that-missed-a-jump-stops-the-others` | mended | [deck-that-missed-a-jump-stops-the-others](bugs/bug-deck-that-missed-a-jump-stops-the-others.md) |
+| `neighbours-restart-silences-a-first-nights-rack` | open in part | Made by KB3's fix. Mended unless the rack has heard no box yet: [blank-rack-boots-first](bugs/bug-blank-rack-boots-first.md) |
+| `takeover-accepts-a-delay-that-nobody-accepted` | mended | [relaying-voter-lost-its-vote](bugs/bug-relaying-voter-lost-its-vote.md) |
+| `sheet-splits-a-half-locked-route` | mended | [sheet-split-a-half-locked-route](bugs/bug-sheet-split-a-half-locked-route.md) |
+| `earlier-unmute-lifts-the-emergency-mute` | mended | [leaderless-mute-was-lifted](bugs/bug-leaderless-mute-was-lifted.md) |
+| `retried-unmute-lifts-the-emergency-mute` | mended | [leaderless-mute-was-lifted](bugs/bug-leaderless-mute-was-lifted.md) |
+| `waiting-mute-misses-a-restarted-rack` | mended | [leaderless-mute-was-lifted](bugs/bug-leaderless-mute-was-lifted.md) |
+| `mute-as-quorum-goes-cannot-be-taken-back` | mended | [leaderless-mute-was-lifted](bugs/bug-leaderless-mute-was-lifted.md) |
+| `leaderless-mute-misses-added-outputs` | mended | [leaderless-mute-was-lifted](bugs/bug-leaderless-mute-was-lifted.md) |
+| `waiting-unmute-acts-again-over-a-later-mute` | open in part | A waiting mute still acts again: [leaderless-mute-was-lifted](bugs/bug-leaderless-mute-was-lifted.md) |
+| `waiting-unmute-blames-the-red-network` | mended | [waiting-unmute-blamed-a-network](bugs/bug-waiting-unmute-blamed-a-network.md) |
+| `unmute-after-a-revert-sounds-the-backup` | mended | [unmute-after-a-revert-sounds-the-backup](bugs/bug-unmute-after-a-revert-sounds-the-backup.md) |
+| `cut-off-controller-undoes-the-standbys-work` | mended | [leader-missed-a-takeover](bugs/bug-leader-missed-a-takeover.md) |
+| `replugged-controller-trusts-a-stale-mirror` | mended | [leader-missed-a-takeover](bugs/bug-leader-missed-a-takeover.md) |
+| `standbys-apply-is-taken-for-a-fork` | mended | [leader-missed-a-takeover](bugs/bug-leader-missed-a-takeover.md) |
+| `standby-drops-a-fresh-mute-after-time-went-back` | mended | [leader-missed-a-takeover](bugs/bug-leader-missed-a-takeover.md) |
+| `blank-controller-with-a-retitled-file-takes-the-plant` | mended | [another-shows-file-took-the-plant](bugs/bug-another-shows-file-took-the-plant.md) |
+| `undo-overwrites-an-applied-delay` | mended | [console-undo-overwrites-a-later-delay](bugs/bug-console-undo-overwrites-a-later-delay.md) |
+| `gst-sink-dies-though-its-stream-remains` | mended | [gst-sink-dies-though-its-stream-remains](bugs/bug-gst-sink-dies-though-its-stream-remains.md) |
+| `two-gst-sources-shred-one-output` | mended | [two-gst-sources-shred-one-output](bugs/bug-two-gst-sources-shred-one-output.md) |
+| `moved-stream-vanishes-from-the-nmos-registry` | mended | [moved-stream-vanishes-from-the-nmos-registry](bugs/bug-moved-stream-vanishes-from-the-nmos-registry.md) |
+| `mp3-in-a-wav-passes-plan-but-is-silent` | mended | [mp3-in-a-wav-was-silent](bugs/bug-mp3-in-a-wav-was-silent.md) |
+| `tagged-flac-is-refused-as-cut` | mended | [tagged-flac-was-refused](bugs/bug-tagged-flac-was-refused.md) |
+| `responder-sends-syncs-into-the-live-show` | mended | [network-test-tried-ptp-one-way](bugs/bug-network-test-tried-ptp-one-way.md) |
+| `late-racks-never-lock-among-many-voters` | mended | By undoing the fix that made it: [copy-voted-among-many-voters](bugs/bug-copy-voted-among-many-voters.md) |
+| `blank-etcd-member-votes` | mended | [an-empty-etcd-member-voted](bugs/bug-an-empty-etcd-member-voted.md) |
+| `deploy-again-takes-the-standbys-changed-key` | mended | [an-earlier-key-file-undid-a-change](bugs/bug-an-earlier-key-file-undid-a-change.md) |
+| `deploy-again-brings-back-a-forgotten-key` | mended | [an-earlier-key-file-undid-a-change](bugs/bug-an-earlier-key-file-undid-a-change.md) |
+| `overlay-restart-loses-every-vote` | mended | [an-overlay-restart-lost-every-vote](bugs/bug-an-overlay-restart-lost-every-vote.md) |
+| `what-if-ignores-etcds-quorum` | open in part | It gains a note, and the verdict stays `protected`: [a-lost-member-of-etcd-went-unseen](bugs/bug-a-lost-member-of-etcd-went-unseen.md) |
 
 ## Leads
 

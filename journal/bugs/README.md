@@ -122,15 +122,22 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-W8-gap-after-a-thaw](bug-W8-gap-after-a-thaw.md) | A thawed receiver played out of place, and then dropped packets |
 | [bug-W9-lock-lost-when-noise-ends](bug-W9-lock-lost-when-noise-ends.md) | The lock was lost for 15 s when noise ended |
 | [bug-a-dead-box-stops-the-mute](bug-a-dead-box-stops-the-mute.md) | Labels beside a dead box stopped every recall and every mute |
+| [bug-a-deployed-controllers-unit-never-started](bug-a-deployed-controllers-unit-never-started.md) | The unit that `deploy` writes for a controller could not start it |
 | [bug-a-forged-osc-packet-muted-the-show](bug-a-forged-osc-packet-muted-the-show.md) | A forged OSC packet muted the show |
+| [bug-a-lost-member-of-etcd-went-unseen](bug-a-lost-member-of-etcd-went-unseen.md) | `what-if` called it safe to switch off a second of etcd's three machines |
 | [bug-a-node-with-no-key-obeyed-anybody](bug-a-node-with-no-key-obeyed-anybody.md) | A node with no key obeyed anybody |
 | [bug-a-rehearsal-leaked-into-real-gear](bug-a-rehearsal-leaked-into-real-gear.md) | A rehearsal's addresses and latency reached real gear, by its store and by its export |
+| [bug-a-renamed-standby-was-lost](bug-a-renamed-standby-was-lost.md) | A renamed standby was "lost" once its file had no `was` |
 | [bug-a-reset-evicted-a-spare](bug-a-reset-evicted-a-spare.md) | A reset with other groups took a spare out of its place |
 | [bug-a-reset-unmuted-outputs](bug-a-reset-unmuted-outputs.md) | `show reset` cleared mutes and gains |
 | [bug-a-restore-holds-up-a-mute](bug-a-restore-holds-up-a-mute.md) | A restore held up every other request, a mute too |
+| [bug-a-second-controller-lost-the-log](bug-a-second-controller-lost-the-log.md) | Adding a second controller lost the log and a pending mute |
+| [bug-a-silent-etcd-crashed-a-starting-controller](bug-a-silent-etcd-crashed-a-starting-controller.md) | A controller that started while etcd was silent crashed |
+| [bug-a-standby-knew-only-its-file](bug-a-standby-knew-only-its-file.md) | With no leader, a standby could not mute a spare, and neither a guest nor the console could mute |
 | [bug-abandoned-changes-lock-out-the-mute](bug-abandoned-changes-lock-out-the-mute.md) | Changes whose clients had gone kept everybody else out |
 | [bug-abandoned-restore-unmuted-a-renamed-rack](bug-abandoned-restore-unmuted-a-renamed-rack.md) | An abandoned restore unmuted a rack that it renamed |
 | [bug-accept-cable-for-an-absent-box](bug-accept-cable-for-an-absent-box.md) | `accept-cable` accepted whatever round trip came next |
+| [bug-accepted-delay-made-the-lock-flicker](bug-accepted-delay-made-the-lock-flicker.md) | The lock flickered under an accepted delay |
 | [bug-acknowledged-before-its-receipt](bug-acknowledged-before-its-receipt.md) | An acknowledged patch became superseded |
 | [bug-acknowledged-patch-is-pending-again](bug-acknowledged-patch-is-pending-again.md) | The log called an acknowledged patch pending again |
 | [bug-acknowledged-take-over-is-lost](bug-acknowledged-take-over-is-lost.md) | An order to hand the lead straight back was lost |
@@ -148,8 +155,13 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-alarm-test-timed-the-host](bug-alarm-test-timed-the-host.md) | The console's test of two seconds timed the host |
 | [bug-alsa-cards-that-never-played](bug-alsa-cards-that-never-played.md) | Several kinds of ALSA card never played |
 | [bug-an-apply-undid-the-crews-labels](bug-an-apply-undid-the-crews-labels.md) | An apply undid the crew's labels |
+| [bug-an-earlier-key-file-undid-a-change](bug-an-earlier-key-file-undid-a-change.md) | Copying a deployment again took a standby's new key, or brought a deleted one back |
+| [bug-an-empty-etcd-member-voted](bug-an-empty-etcd-member-voted.md) | A member of etcd with a new disk voted, and wedged the store |
+| [bug-an-empty-store-believed-a-retired-key](bug-an-empty-store-believed-a-retired-key.md) | On an empty store, a box with a retired key could claim a later show |
+| [bug-an-overlay-restart-lost-every-vote](bug-an-overlay-restart-lost-every-vote.md) | A plant on overlays that was restarted whole had no quorum of voters |
 | [bug-announcement-moves-a-playing-foreign-route](bug-announcement-moves-a-playing-foreign-route.md) | One SAP announcement moved a foreign route that was playing well |
 | [bug-another-box-answers-for-a-removal](bug-another-box-answers-for-a-removal.md) | Another box that had its name answered for a removed receiver |
+| [bug-another-shows-file-took-the-plant](bug-another-shows-file-took-the-plant.md) | An empty store with another show's file took over a deployed plant |
 | [bug-any-local-user-unmuted-by-osc](bug-any-local-user-unmuted-by-osc.md) | Any user of the controller's machine could unmute by OSC |
 | [bug-apply-acknowledged-on-a-full-disk](bug-apply-acknowledged-on-a-full-disk.md) | An apply was acknowledged though a node in reach could not save it |
 | [bug-apply-cuts-an-idle-swap](bug-apply-cuts-an-idle-swap.md) | An apply removed an armed swap's stream without consent |
@@ -161,12 +173,15 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-apply-starves-a-slow-trunk](bug-apply-starves-a-slow-trunk.md) | An apply puts gaps in every route behind a slow trunk |
 | [bug-apply-that-most-nodes-missed](bug-apply-that-most-nodes-missed.md) | An apply that most nodes had missed was acknowledged, and then lost with the store |
 | [bug-apply-to-a-dark-plant-is-lost](bug-apply-to-a-dark-plant-is-lost.md) | An apply to a plant that is off is lost if the controller restarts (open) |
+| [bug-apply-waited-for-later-changes-of-latency](bug-apply-waited-for-later-changes-of-latency.md) | An apply waited for the changes of latency that followed it |
 | [bug-apply-was-acknowledged-at-a-removed-rack](bug-apply-was-acknowledged-at-a-removed-rack.md) | An apply was acknowledged at a rack that had not heard of it, once a later apply removed that rack |
 | [bug-armed-backup-fails-whole-when-narrowed](bug-armed-backup-fails-whole-when-narrowed.md) | An armed backup failed on all its outputs once its stream was narrowed |
 | [bug-armed-delay-beside-another-edit-cuts-the-old-route](bug-armed-delay-beside-another-edit-cuts-the-old-route.md) | An armed delay cut the route under a swap if its request had another edit |
+| [bug-armed-edit-ignores-its-if-version](bug-armed-edit-ignores-its-if-version.md) | An armed edit with `if_version` overwrote a later patch |
 | [bug-away-for-three-key-changes](bug-away-for-three-key-changes.md) | A box that was away for three changes of keys had no time |
 | [bug-backup-deposed-a-leader-on-software-stamps](bug-backup-deposed-a-leader-on-software-stamps.md) | On software stamps the backup deposed a healthy leader |
 | [bug-backup-forgot-whose-label](bug-backup-forgot-whose-label.md) | A backup forgot that a label was the crew's |
+| [bug-backup-ignores-a-missing-input](bug-backup-ignores-a-missing-input.md) | A backup source did not take over from a stream that lacked some inputs |
 | [bug-backup-to-stdout-was-spoiled](bug-backup-to-stdout-was-spoiled.md) | A backup or an export to standard output had a sentence written into it |
 | [bug-bad-stamps-hid-heat-from-the-bound](bug-bad-stamps-hid-heat-from-the-bound.md) | A burst of bad stamps hid heat from the bound |
 | [bug-better-course-is-refused](bug-better-course-is-refused.md) | A node refused the better course that its neighbours had taken |
@@ -201,6 +216,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-check-owes-moved-boxes-nothing-while-an-apply-is-pending](bug-check-owes-moved-boxes-nothing-while-an-apply-is-pending.md) | The checker owed moved boxes nothing while the apply was pending |
 | [bug-check-owes-nothing-to-a-spare-that-is-carried-home](bug-check-owes-nothing-to-a-spare-that-is-carried-home.md) | The checker owes nothing to a spare that is carried to its place's own cables |
 | [bug-check-owes-swapped-boxes-nothing](bug-check-owes-swapped-boxes-nothing.md) | The checker owes two boxes nothing once they have changed places |
+| [bug-check-passed-four-bad-nights](bug-check-passed-four-bad-nights.md) | `corvane check` passed four kinds of bad night |
 | [bug-check-passes-a-forced-time](bug-check-passes-a-forced-time.md) | `corvane check` passed a plant that a grandmaster had left unlocked all night |
 | [bug-check-passes-requests-out-of-turn](bug-check-passes-requests-out-of-turn.md) | `corvane check` passed requests that were taken out of turn, taken twice, or read by the wrong names |
 | [bug-check-takes-a-late-apply-for-an-old-show](bug-check-takes-a-late-apply-for-an-old-show.md) | The checker took a late copy of an apply for a return to an old show |
@@ -216,9 +232,11 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-consent-undoes-a-later-version](bug-consent-undoes-a-later-version.md) | An apply made by consent undid an acknowledged version |
 | [bug-console-consent-covers-unlisted-routes](bug-console-consent-covers-unlisted-routes.md) | A yes to one listed route removed others too |
 | [bug-console-earlier-change-lands-last](bug-console-earlier-change-lands-last.md) | A console's earlier change overwrote its later one |
+| [bug-console-keeps-an-old-time-of-day](bug-console-keeps-an-old-time-of-day.md) | The console kept its old time of day when the leader's timescale changed |
 | [bug-console-recall-overtaken-by-later-patch](bug-console-recall-overtaken-by-later-patch.md) | The console sent a recall after a change that was made later |
 | [bug-console-repatch-undoes-its-own-delay](bug-console-repatch-undoes-its-own-delay.md) | The console's repatch took back a delay that the same tab had just set |
 | [bug-console-replaces-another-node](bug-console-replaces-another-node.md) | The console could choose another node for a spare to replace |
+| [bug-console-undo-overwrites-a-later-delay](bug-console-undo-overwrites-a-later-delay.md) | Undo put back a delay that had been changed since |
 | [bug-console-undo-patches-a-namesake](bug-console-undo-patches-a-namesake.md) | The console's Undo patched another stream that had been given the name |
 | [bug-console-undo-removes-a-later-route](bug-console-undo-removes-a-later-route.md) | The console's Undo removed a colleague's later route |
 | [bug-console-undo-takes-back-earlier-change](bug-console-undo-takes-back-earlier-change.md) | The console's Undo took back the change before the latest |
@@ -236,6 +254,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-declaration-lapses-before-the-first-device](bug-declaration-lapses-before-the-first-device.md) | A `declare-off` lapsed while no device was on |
 | [bug-delay-acts-on-a-later-route](bug-delay-acts-on-a-later-route.md) | A delay was given to the route that a later apply put on its output |
 | [bug-delay-hides-under-kernel-stamps](bug-delay-hides-under-kernel-stamps.md) | A delay one way hid in what a quick kernel left of its allowance |
+| [bug-delay-reqs-and-the-cameras-grid](bug-delay-reqs-and-the-cameras-grid.md) | Delay_Reqs come too fast, and a renumbered camera leaves the grid (open) |
 | [bug-delay-turns-after-a-ramp](bug-delay-turns-after-a-ramp.md) | A delay that turns after a ramp gives a false lock (partly open) |
 | [bug-deploy-again-destroys-a-changed-key](bug-deploy-again-destroys-a-changed-key.md) | Deploying again overwrote the only copy of the keys in use |
 | [bug-deploy-guesses-at-former-names](bug-deploy-guesses-at-former-names.md) | With no list of former names, `deploy` could give a rack another's box |
@@ -246,6 +265,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-doubt-of-a-file-is-forgotten](bug-doubt-of-a-file-is-forgotten.md) | A receiver forgot that its file's stream was another, and played it |
 | [bug-draft-wins-by-reporting-first](bug-draft-wins-by-reporting-first.md) | A draft replaced the show because its nodes reported first |
 | [bug-dropped-apply-acknowledged-with-a-spare](bug-dropped-apply-acknowledged-with-a-spare.md) | An apply that had been dropped was acknowledged, because a spare's followed it |
+| [bug-earlier-switches-gave-a-false-lock](bug-earlier-switches-gave-a-false-lock.md) | Switches of the earlier build gave a new device a false lock |
 | [bug-edits-of-lasting-keys-are-ignored](bug-edits-of-lasting-keys-are-ignored.md) | Edits of `voter`, `voters`, `id`, `group` and a rehearsal's `wav` were acknowledged and ignored |
 | [bug-emergency-replace-needs-both-networks](bug-emergency-replace-needs-both-networks.md) | `box replace --emergency` never ended while one network was down |
 | [bug-empty-disk-sounds-a-muted-output](bug-empty-disk-sounds-a-muted-output.md) | A muted rack sounded at full level after it lost its disk |
@@ -270,6 +290,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-fired-cue-drops-a-recovered-apply](bug-fired-cue-drops-a-recovered-apply.md) | A cue that fell due made a receiver miss an apply, after a lost store |
 | [bug-fired-cue-overwrites-a-later-patch](bug-fired-cue-overwrites-a-later-patch.md) | An armed change that had switched overwrote a later patch |
 | [bug-firefox-refused-the-plants-certificate](bug-firefox-refused-the-plants-certificate.md) | Firefox refused the plant's certificate |
+| [bug-first-exchange-after-a-gap-was-believed](bug-first-exchange-after-a-gap-was-believed.md) | The first exchange after a gap was believed |
 | [bug-first-file-without-a-copy](bug-first-file-without-a-copy.md) | An empty store waited for ever for a copy that no node has |
 | [bug-first-gaps-miss-the-verdict](bug-first-gaps-miss-the-verdict.md) | Gaps in a route's first second never reached the verdict |
 | [bug-first-lock-flickers](bug-first-lock-flickers.md) | A first lock was lost again within a pulse |
@@ -278,14 +299,17 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-first-sound-skips-the-agreement](bug-first-sound-skips-the-agreement.md) | Outputs began apart when a poor grandmaster was first reached |
 | [bug-first-wait-not-noticed-before-a-kill](bug-first-wait-not-noticed-before-a-kill.md) | A route's first wait was not reported if the power went just after it |
 | [bug-forced-apply-rested-on-the-store](bug-forced-apply-rested-on-the-store.md) | An apply with `--switched-off` was acknowledged though only the store had it, and forked the show |
+| [bug-foreign-move-has-no-mark](bug-foreign-move-has-no-mark.md) | A foreign sender that moved its offset a little played early or late with no mark |
 | [bug-foreign-near-offset-never-followed](bug-foreign-near-offset-never-followed.md) | A foreign sender that restarted with an offset under 1 s away was never followed |
 | [bug-foreign-never-returns-to-its-own-offset](bug-foreign-never-returns-to-its-own-offset.md) | A receiver that had followed a near offset never went back to its route's own |
 | [bug-foreign-rate-found-late-or-never](bug-foreign-rate-found-late-or-never.md) | A foreign sender at another rate sounded for 2 s, or for ever if it was under 40% fast |
 | [bug-foreign-sdp-plays-own-stream](bug-foreign-sdp-plays-own-stream.md) | Somebody else's SDP on one of the show's groups played the show's stream |
 | [bug-foreign-sender-at-44k-plays-sharp](bug-foreign-sender-at-44k-plays-sharp.md) | A foreign sender that restarted at 44.1 kHz was played 8.8% sharp |
+| [bug-foreign-stream-loses-100-ms](bug-foreign-stream-loses-100-ms.md) | A foreign stream lost 100 ms though a network delivered it |
 | [bug-forged-copy-raised-no-alarm](bug-forged-copy-raised-no-alarm.md) | A forged or replayed packet was played, and nothing said so |
 | [bug-forgotten-recall-runs-at-a-new-rack](bug-forgotten-recall-runs-at-a-new-rack.md) | A recall that one receiver had forgotten ran again at a new one |
 | [bug-fork-export-lacked-its-patch](bug-fork-export-lacked-its-patch.md) | The export of a fork lacked the routes that had been patched by hand |
+| [bug-four-silences-went-unreported](bug-four-silences-went-unreported.md) | Four kinds of short silence went unreported, and one packet was reported for nothing |
 | [bug-fresh-key-file-shut-out-a-returning-box](bug-fresh-key-file-shut-out-a-returning-box.md) | A grandmaster with a fresh key file gave no time to a box that had been away |
 | [bug-frozen-route-hides-its-wait](bug-frozen-route-hides-its-wait.md) | A route that was frozen before its first packet left the freeze unreported |
 | [bug-full-audio-packet-stops-its-sender](bug-full-audio-packet-stops-its-sender.md) | A sender of full audio packets stopped when the latency changed |
@@ -296,6 +320,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-gentle-slew-after-two-times-meet](bug-gentle-slew-after-two-times-meet.md) | A gentle slew parted outputs when two times met |
 | [bug-going-back-replays-the-journal](bug-going-back-replays-the-journal.md) | Going back to 0.1.0 failed after an unclean stop |
 | [bug-good-backup-was-refused](bug-good-backup-was-refused.md) | A good backup was refused, with advice to edit it |
+| [bug-gst-sink-dies-though-its-stream-remains](bug-gst-sink-dies-though-its-stream-remains.md) | A GStreamer sink ended its pipeline though the show still had its stream |
 | [bug-gstreamer-clips-a-cue](bug-gstreamer-clips-a-cue.md) | A GStreamer cue lost its start |
 | [bug-gstreamer-moves-sound](bug-gstreamer-moves-sound.md) | GStreamer's elements moved sound, and stretched pictures |
 | [bug-guessing-grandmaster-parts-outputs](bug-guessing-grandmaster-parts-outputs.md) | A grandmaster that led with a guess put outputs apart |
@@ -304,6 +329,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-heat-hides-a-turning-delay](bug-heat-hides-a-turning-delay.md) | Heat can hide a delay that changes direction (a limit) |
 | [bug-histories-that-numbers-cannot-order](bug-histories-that-numbers-cannot-order.md) | Of two histories the older won, because it had the higher number or was heard first |
 | [bug-id-in-use-refusal-plays-later](bug-id-in-use-refusal-plays-later.md) | A patch that was refused because a waiting refusal had its id played later |
+| [bug-idle-rack-silences-a-late-program](bug-idle-rack-silences-a-late-program.md) | An idle rack with a short latency silenced a late program everywhere |
 | [bug-if-version-0-was-ignored](bug-if-version-0-was-ignored.md) | An apply with `if_version: 0` was never refused |
 | [bug-ignored-box-line-undoes-a-replacement](bug-ignored-box-line-undoes-a-replacement.md) | A `box` line threw out a running box |
 | [bug-inactive-leg-is-awaited](bug-inactive-leg-is-awaited.md) | A route waited for ever for a leg that its sender had turned off |
@@ -327,6 +353,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-label-kept-a-starting-rack-silent](bug-label-kept-a-starting-rack-silent.md) | A version of the show that waited behind scenes kept a starting rack silent |
 | [bug-laboratory-misreads-an-applied-file](bug-laboratory-misreads-an-applied-file.md) | The laboratory called right sound wrong, after a refused apply |
 | [bug-large-backup-was-refused](bug-large-backup-was-refused.md) | A large plant's backup could not be restored |
+| [bug-late-apply-removed-an-acknowledged-route](bug-late-apply-removed-an-acknowledged-route.md) | An apply that was completed late removed a route that had been acknowledged since |
 | [bug-late-copy-of-a-save-is-superseded-after-a-restart](bug-late-copy-of-a-save-is-superseded-after-a-restart.md) | A late copy of an acknowledged save is superseded after a restart (open) |
 | [bug-late-leg-refused-after-a-burst](bug-late-leg-refused-after-a-burst.md) | A leg that came late was refused for 200 ms or more, while the other lost bursts |
 | [bug-late-leg-was-refused](bug-late-leg-was-refused.md) | A leg that came late was refused under loss in turns |
@@ -337,7 +364,9 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-late-scene-request-ran-at-a-new-rack](bug-late-scene-request-ran-at-a-new-rack.md) | A script's late recall or deletion ran at a rack that had joined the scene since |
 | [bug-latency-change-costs-a-foreign-packet](bug-latency-change-costs-a-foreign-packet.md) | A change of latency cost a foreign stream one packet |
 | [bug-latency-option-reached-real-gear](bug-latency-option-reached-real-gear.md) | A rehearsal's `--latency-ms` reached real gear and the export |
+| [bug-leader-missed-a-takeover](bug-leader-missed-a-takeover.md) | A controller that had been cut off undid what its standby had acknowledged |
 | [bug-leader-was-stale-beyond-a-split](bug-leader-was-stale-beyond-a-split.md) | A leader listed a rack as confirmed while another controller was patching it |
+| [bug-leaderless-mute-was-lifted](bug-leaderless-mute-was-lifted.md) | A mute that was given with no leader was lifted, or missed outputs |
 | [bug-level-rises-over-a-lost-source](bug-level-rises-over-a-lost-source.md) | A muted source was heard, because its output's level rose while it was still playing out |
 | [bug-listed-voters-ignored](bug-listed-voters-ignored.md) | An apply acknowledged a listing's voters, and ignored them |
 | [bug-listen-has-a-hole-after-a-longer-latency](bug-listen-has-a-hole-after-a-longer-latency.md) | After a device's latency was raised, a long stall left a hole in `--listen` |
@@ -345,6 +374,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-live-routes-outgrow-the-latency-budget](bug-live-routes-outgrow-the-latency-budget.md) | Live routes can outgrow the latency budget |
 | [bug-local-users-trusted-each-other](bug-local-users-trusted-each-other.md) | Any local user could patch, and could receive root's commands |
 | [bug-lock-flickers-at-the-limit](bug-lock-flickers-at-the-limit.md) | A lock whose bound was at the limit flickered eight times a second, for good |
+| [bug-log-and-status-hid-a-waiting-restore](bug-log-and-status-hid-a-waiting-restore.md) | The log and the status hid what a restore had come to |
 | [bug-lone-controller-listed-its-file](bug-lone-controller-listed-its-file.md) | A controller with an empty store gave its file as the show, and did not say what it waited for |
 | [bug-long-cue-list-after-a-blackout](bug-long-cue-list-after-a-blackout.md) | After a blackout, an old cue of a long list came back over the last |
 | [bug-long-delay-on-one-leg-costs-the-lock](bug-long-delay-on-one-leg-costs-the-lock.md) | A delay of 50 ms on one leg cost the lock over the other, for good |
@@ -362,6 +392,8 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-missed-latency-echoes-for-ever](bug-missed-latency-echoes-for-ever.md) | A rack that missed a change of latency echoed until a controller told it |
 | [bug-missing-input-is-sent-as-silence](bug-missing-input-is-sent-as-silence.md) | An input that the card lacked was sent as silence |
 | [bug-missing-wav-stopped-every-node](bug-missing-wav-stopped-every-node.md) | A missing WAV stopped every node that had the show file |
+| [bug-moved-stream-vanishes-from-the-nmos-registry](bug-moved-stream-vanishes-from-the-nmos-registry.md) | A stream that moved to another device vanished from the NMOS registry |
+| [bug-mp3-in-a-wav-was-silent](bug-mp3-in-a-wav-was-silent.md) | An MP3 within a WAV, or a cut FLAC, passed the plan and was silent |
 | [bug-mp3s-stuttered-or-ended-early](bug-mp3s-stuttered-or-ended-early.md) | MP3s stuttered, ended early, or were refused |
 | [bug-muted-output-pops](bug-muted-output-pops.md) | A muted output sounded for 10 ms when its card returned |
 | [bug-muted-tail-sounded-on-an-output-added-again](bug-muted-tail-sounded-on-an-output-added-again.md) | A muted tail sounded on an output that was removed and added again |
@@ -373,6 +405,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-neighbours-echo-behind-transparent-switches](bug-neighbours-echo-behind-transparent-switches.md) | Neighbours on a transparent switch echoed when its trunk was faulty |
 | [bug-neighbours-leave-outlasts-a-silent-cut](bug-neighbours-leave-outlasts-a-silent-cut.md) | A neighbour's leave makes a silent cut last longer |
 | [bug-network-test-missed-a-blocked-ptp-port](bug-network-test-missed-a-blocked-ptp-port.md) | `network-test` passed a network that blocked one of PTP's ports |
+| [bug-network-test-tried-ptp-one-way](bug-network-test-tried-ptp-one-way.md) | `network-test` passed a network that carries PTP one way only |
 | [bug-new-delay-supersedes-a-pending-patch](bug-new-delay-supersedes-a-pending-patch.md) | A device's new delay ended a waiting patch as superseded |
 | [bug-new-device-delay-misses-live-routes](bug-new-device-delay-misses-live-routes.md) | A device's new delay missed the crew's routes |
 | [bug-new-domain-steps-every-clock](bug-new-domain-steps-every-clock.md) | A new `ptp_domain` stepped every clock, and left a silence that was not reported |
@@ -397,9 +430,11 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-nmos-delay-follow-up-overrides-a-later-cue](bug-nmos-delay-follow-up-overrides-a-later-cue.md) | A delay in an NMOS activation's last second made it overrule a later cue |
 | [bug-nmos-disabling-leaves-a-channel](bug-nmos-disabling-leaves-a-channel.md) | A scheduled NMOS disabling left the right channel playing |
 | [bug-nmos-drops-delay-on-second-output](bug-nmos-drops-delay-on-second-output.md) | An NMOS activation dropped the crew's delay on a route's second output |
+| [bug-nmos-early-cues-refuse-a-patch](bug-nmos-early-cues-refuse-a-patch.md) | NMOS activations that were an hour ahead refused a live patch |
 | [bug-nmos-enable-loses-the-crews-route](bug-nmos-enable-loses-the-crews-route.md) | Disabling and enabling an NMOS receiver lost the crew's delay and channel |
 | [bug-nmos-gave-a-wrong-source-port](bug-nmos-gave-a-wrong-source-port.md) | NMOS gave a native sender's port as 5004, and its packets came from another |
 | [bug-nmos-moved-stream-cannot-be-enabled-again](bug-nmos-moved-stream-cannot-be-enabled-again.md) | A receiver whose activation had followed a moved stream could not be enabled again |
+| [bug-nmos-narrower-stream-leaves-the-old-one-sounding](bug-nmos-narrower-stream-leaves-the-old-one-sounding.md) | An NMOS receiver that went from 8 channels to 2 left outputs 3 to 8 sounding |
 | [bug-nmos-new-stereo-sdp-played-mono](bug-nmos-new-stereo-sdp-played-mono.md) | A stream that was made stereo while its NMOS receiver was disabled played mono |
 | [bug-nmos-old-sdp-describes-a-new-group](bug-nmos-old-sdp-describes-a-new-group.md) | An old SDP was taken to describe another sender's groups |
 | [bug-nmos-old-staged-after-leading-again](bug-nmos-old-staged-after-leading-again.md) | A controller that led again had its old NMOS `/staged` |
@@ -407,14 +442,17 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-nmos-reconnected-stereo-stays-mono](bug-nmos-reconnected-stereo-stays-mono.md) | A stereo stream whose right output had been borrowed through NMOS stayed mono |
 | [bug-nmos-reconnection-replaced-the-crews-patch](bug-nmos-reconnection-replaced-the-crews-patch.md) | An NMOS reconnection replaced a route that the crew had patched since |
 | [bug-nmos-removed-name-patches-new-thing](bug-nmos-removed-name-patches-new-thing.md) | NMOS activations of a removed stream or receiver acted on a new one with its name |
+| [bug-nmos-restart-forgets-what-clients-were-told](bug-nmos-restart-forgets-what-clients-were-told.md) | A restart forgot what NMOS clients had staged or switched off |
 | [bug-nmos-salvo-removes-its-new-route](bug-nmos-salvo-removes-its-new-route.md) | An NMOS salvo removed the route that it had just made |
 | [bug-nmos-salvo-removes-its-own-patch](bug-nmos-salvo-removes-its-own-patch.md) | An immediate NMOS salvo removed its own patch |
 | [bug-nmos-scheduled-disable-loses-crews-work](bug-nmos-scheduled-disable-loses-crews-work.md) | A scheduled NMOS disabling lost what the crew did in its last second |
 | [bug-nmos-split-stereo-loses-a-channel](bug-nmos-split-stereo-loses-a-channel.md) | A stereo NMOS activation that was split for its delays lost a channel |
 | [bug-nmos-thawed-activation-undoes-cue](bug-nmos-thawed-activation-undoes-cue.md) | An NMOS activation that fell due while the controller was paused undid a later cue |
 | [bug-nmos-unmute-after-an-apply-takes-neighbours](bug-nmos-unmute-after-an-apply-takes-neighbours.md) | An NMOS receiver that was enabled after an apply played the wrong channel, over its neighbours |
+| [bug-no-controller-no-accept-cable](bug-no-controller-no-accept-cable.md) | A show with no controller could not be given `accept-cable` |
 | [bug-no-hardening](bug-no-hardening.md) | The program was built with no protection against overflows |
 | [bug-no-mute-without-etcds-quorum](bug-no-mute-without-etcds-quorum.md) | A mute did nothing while etcd had no quorum |
+| [bug-no-reply-advised-box-replace](bug-no-reply-advised-box-replace.md) | The swarm's crew gave a command that nothing had advised |
 | [bug-no-way-back-from-etcds-tls](bug-no-way-back-from-etcds-tls.md) | A plant whose etcd had TLS could not go back to f7a7247f |
 | [bug-noisy-grandmaster-takes-the-lead-back](bug-noisy-grandmaster-takes-the-lead-back.md) | A grandmaster took the lead back while its copy of show time was still noisy |
 | [bug-old-backup-restored-a-namesake-wav](bug-old-backup-restored-a-namesake-wav.md) | An earlier backup restored a WAV of the same name from another folder |
@@ -447,6 +485,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-osc-replies](bug-osc-replies.md) | OSC replies looped, came twice, or went to the wrong program |
 | [bug-other-offset-passes-for-a-retry](bug-other-offset-passes-for-a-retry.md) | Another offset under the same id passed for a retry |
 | [bug-other-request-drops-the-route-under-a-swap](bug-other-request-drops-the-route-under-a-swap.md) | A request for another output dropped the route under a pending swap |
+| [bug-other-shows-file-hid-a-fork](bug-other-shows-file-hid-a-fork.md) | A rack that was started with another show's file hid a fork, and played its old table |
 | [bug-out-deleted-the-disks](bug-out-deleted-the-disks.md) | `--out` deleted the disks that `--disks` was to keep |
 | [bug-outgoing-route-has-one-copy](bug-outgoing-route-has-one-copy.md) | The old route under a pending swap was known only to its receiver |
 | [bug-output-on-an-islands-time-is-silenced](bug-output-on-an-islands-time-is-silenced.md) | An output that took an island's time was silenced |
@@ -457,6 +496,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-overlapped-apply-changed-its-word](bug-overlapped-apply-changed-its-word.md) | An acknowledged apply became superseded |
 | [bug-overwritten-wav-keeps-its-length](bug-overwritten-wav-keeps-its-length.md) | A long WAV that was written over kept its old length |
 | [bug-paced-tables-split-a-scene](bug-paced-tables-split-a-scene.md) | A scene switches late where its tables are paced by a slow trunk |
+| [bug-packet-in-flight-cost-the-wait-of-675-ms](bug-packet-in-flight-cost-the-wait-of-675-ms.md) | One packet in flight across a jump kept a new route silent for 675 ms |
 | [bug-parts-keep-the-old-show-time](bug-parts-keep-the-old-show-time.md) | Programs, takes and files kept the old show time |
 | [bug-pending-removal-frees-a-trunk](bug-pending-removal-frees-a-trunk.md) | A pending removal's room on a trunk was given away |
 | [bug-pending-swap-hides-gaps](bug-pending-swap-hides-gaps.md) | While a swap was pending, the verdict ignored the route that was playing |
@@ -492,6 +532,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-recovered-apply-overwrites-a-later-cue](bug-recovered-apply-overwrites-a-later-cue.md) | An apply that came back with the show replaced a cue that had switched after it |
 | [bug-refusals-bring-back-an-old-apply](bug-refusals-bring-back-an-old-apply.md) | After many refusals and a lost store, an old apply overwrote a later patch |
 | [bug-refusals-that-were-lost-slow-or-false](bug-refusals-that-were-lost-slow-or-false.md) | Refusals that were lost, slow or false |
+| [bug-refused-apply-ran-from-another-store](bug-refused-apply-ran-from-another-store.md) | An apply that one store refused was run by another |
 | [bug-refused-box-replace-takes-effect](bug-refused-box-replace-takes-effect.md) | A refused `box replace` took effect later |
 | [bug-refused-name-plays](bug-refused-name-plays.md) | A patch that was refused for an unknown receiver played once a receiver had that name |
 | [bug-refused-patch-plays-while-its-keepers-are-away](bug-refused-patch-plays-while-its-keepers-are-away.md) | A refused patch played after a lost store |
@@ -506,11 +547,13 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-removed-backup-source-spoiled-backups](bug-removed-backup-source-spoiled-backups.md) | After `stream remove`, no backup could be restored |
 | [bug-removed-box-takes-a-renamed-node](bug-removed-box-takes-a-renamed-node.md) | A removed rack took over the rack that was renamed to its name |
 | [bug-removed-output-came-back-with-its-level](bug-removed-output-came-back-with-its-level.md) | An output that was removed and added again could have its old level |
+| [bug-removed-output-lost-its-last-mute](bug-removed-output-lost-its-last-mute.md) | An output that a version removed lost its last mute or gain |
 | [bug-removed-stream-undoes-a-fired-swap](bug-removed-stream-undoes-a-fired-swap.md) | Removing the old stream undid a swap that had switched |
 | [bug-rename-moves-the-crews-files](bug-rename-moves-the-crews-files.md) | A rig renamed the crew's own files, and the store that `--store` named |
 | [bug-renamed-node-lost-its-box](bug-renamed-node-lost-its-box.md) | A file that gave a renamed node's name as its `box` silenced it |
 | [bug-renamed-nodes-lost-their-disks](bug-renamed-nodes-lost-their-disks.md) | A rig gave renamed nodes empty disks the next day |
 | [bug-renamed-show-is-lost-with-the-store](bug-renamed-show-is-lost-with-the-store.md) | After a show's second rename, a lost store lost every route and scene |
+| [bug-renamed-switch-was-taken-for-new-hardware](bug-renamed-switch-was-taken-for-new-hardware.md) | A rehearsal took a renamed switch for new hardware |
 | [bug-renamed-voter-gives-other-seats](bug-renamed-voter-gives-other-seats.md) | A file that renamed a voter gave no lock beside the file before it |
 | [bug-renumbered-box-takes-its-neighbours-place](bug-renumbered-box-takes-its-neighbours-place.md) | After racks were renumbered, a box that lost its disk took its neighbour's place |
 | [bug-replace-waits-for-a-foreign-sender](bug-replace-waits-for-a-foreign-sender.md) | `box replace` stayed pending while a foreign sender was off |
@@ -537,12 +580,14 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-retried-sheet-listed-changes](bug-retried-sheet-listed-changes.md) | A sheet that was sent again listed a change, said "acknowledged", and did not make it |
 | [bug-retries-across-the-upgrade-from-1477d47](bug-retries-across-the-upgrade-from-1477d47.md) | After an upgrade from 1477d47, the retry of an apply was refused, and that of a scene's save took effect again |
 | [bug-retries-after-a-lost-store](bug-retries-after-a-lost-store.md) | Two retries got wrong answers after a lost store |
+| [bug-retry-after-a-lost-store-changed-its-outcome](bug-retry-after-a-lost-store-changed-its-outcome.md) | A retry after a lost store had another outcome than its first try |
 | [bug-retry-forgets-a-pending-removal](bug-retry-forgets-a-pending-removal.md) | A retry after a lost store made the next restart give a removed receiver's room away |
 | [bug-retry-of-relative-time-is-refused](bug-retry-of-relative-time-is-refused.md) | The retry that the command recommends was refused, and the change fired |
 | [bug-retry-reads-a-name-as-its-first-holder](bug-retry-reads-a-name-as-its-first-holder.md) | A retry patched the stream that first had its name |
 | [bug-retry-was-refused-at-a-removed-rack](bug-retry-was-refused-at-a-removed-rack.md) | A patch that had played was later `refused`, once its rack was removed |
 | [bug-returning-box-shared-no-key](bug-returning-box-shared-no-key.md) | A box that was away shared no key with the grandmaster |
 | [bug-returning-rack-plays-a-long-replaced-source](bug-returning-rack-plays-a-long-replaced-source.md) | A returning rack played a source that had been replaced several swaps ago |
+| [bug-returning-rack-plays-its-old-source](bug-returning-rack-plays-its-old-source.md) | A rack that missed one swap returns on the old source, if the new sender has died |
 | [bug-returning-voter-deposes-the-grandmaster](bug-returning-voter-deposes-the-grandmaster.md) | A voter that came back deposed the grandmaster |
 | [bug-reused-id-is-refused-too-soon](bug-reused-id-is-refused-too-soon.md) | A reused id was refused before any device had saved that |
 | [bug-reused-id-refusal-is-not-kept](bug-reused-id-refusal-is-not-kept.md) | A patch that was refused for a reused id played after a lost store |
@@ -564,6 +609,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-scene-behind-an-edit-missed-the-release](bug-scene-behind-an-edit-missed-the-release.md) | A scene split when one receiver had it behind an edit |
 | [bug-scene-listed-without-a-receiver](bug-scene-listed-without-a-receiver.md) | A scene was listed without a receiver that was away |
 | [bug-scene-waits-behind-a-slow-trunks-tables](bug-scene-waits-behind-a-slow-trunks-tables.md) | A scene on fast links waited behind the tables for a slow trunk |
+| [bug-scene-was-refused-and-ran-beyond-a-split](bug-scene-was-refused-and-ran-beyond-a-split.md) | One leader refused a recall while another ran it |
 | [bug-second-controller-stopped-the-first](bug-second-controller-stopped-the-first.md) | An apply of a second controller stopped one on SQLite from starting again |
 | [bug-second-lane-skips-what-a-recorder-could-play](bug-second-lane-skips-what-a-recorder-could-play.md) | What the second lane skipped was never sent to a recorder |
 | [bug-second-night-after-an-apply](bug-second-night-after-an-apply.md) | The night after an apply was judged broken |
@@ -571,8 +617,10 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-second-night-with-a-lost-disk](bug-second-night-with-a-lost-disk.md) | A second night was judged broken if a device had lost its disk |
 | [bug-second-restore-ended-before-the-removal](bug-second-restore-ended-before-the-removal.md) | A restore that was run again was acknowledged while a removed rack played on |
 | [bug-second-scene-splits](bug-second-scene-splits.md) | The second of two scenes split when the leader died |
+| [bug-second-try-ran-after-the-outcome](bug-second-try-ran-after-the-outcome.md) | A recall ran at three more racks after it had been acknowledged |
 | [bug-senders-spare-had-another-address](bug-senders-spare-had-another-address.md) | A sender's spare was acknowledged, and none of its routes played |
 | [bug-service-without-tokens-gave-no-remedy](bug-service-without-tokens-gave-no-remedy.md) | A service with no tokens refused a mute, and gave no remedy |
+| [bug-sheet-split-a-half-locked-route](bug-sheet-split-a-half-locked-route.md) | An unchanged sheet split a stereo route that had one side locked |
 | [bug-sheet-was-misread](bug-sheet-was-misread.md) | A sheet was misread with no word, in five ways |
 | [bug-short-pause-after-a-long-one](bug-short-pause-after-a-long-one.md) | A short pause loses sound if it follows a long one |
 | [bug-short-stall-overflows-a-recorders-ring](bug-short-stall-overflows-a-recorders-ring.md) | A recorder lost sound in a stall far shorter than its latency |
@@ -595,8 +643,12 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-stall-selects-a-recorders-backup](bug-stall-selects-a-recorders-backup.md) | A short stall put a recorder on its backup source, though it lost nothing |
 | [bug-stalled-show-log](bug-stalled-show-log.md) | A stalled disk under the show log stopped the API |
 | [bug-standby-answers-for-itself](bug-standby-answers-for-itself.md) | A standby refused orders, and said that nodes do not exist |
+| [bug-starting-rack-played-a-stale-scene](bug-starting-rack-played-a-stale-scene.md) | A starting rack played a stale scene while an earlier recall waited for a rack that was off |
 | [bug-starting-rack-played-every-missed-scene](bug-starting-rack-played-every-missed-scene.md) | A rack that started with the controller played every scene that it had missed |
+| [bug-starting-rack-sounded-a-swaps-old-route](bug-starting-rack-sounded-a-swaps-old-route.md) | A rack that started amid a swap sounded the old route for a moment |
 | [bug-starved-sender-sent-only-late-packets](bug-starved-sender-sent-only-late-packets.md) | A starved sender spent its time on packets that were already too late |
+| [bug-status-gave-up-on-a-stalled-controller](bug-status-gave-up-on-a-stalled-controller.md) | `corvane status` failed when the controller was held up for 0.8 s |
+| [bug-stereo-route-was-half-on-its-backup](bug-stereo-route-was-half-on-its-backup.md) | A recalled stereo route played one side from each desk |
 | [bug-stock-election-is-slow](bug-stock-election-is-slow.md) | A stock election is slower than its promise |
 | [bug-stock-handover-costs-the-lock](bug-stock-handover-costs-the-lock.md) | In a stock election, the best grandmaster took over just as the plant locked |
 | [bug-stopped-loop-resumes-from-the-top](bug-stopped-loop-resumes-from-the-top.md) | Looping files that were stopped went on from their start |
@@ -614,10 +666,12 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-swap-split-after-lost-store](bug-swap-split-after-lost-store.md) | A swap was made at one receiver, and was impossible at the other |
 | [bug-swapped-boxes-cannot-be-swapped-back](bug-swapped-boxes-cannot-be-swapped-back.md) | Two boxes that a file had swapped could not be swapped back |
 | [bug-switch-added-again-gets-no-keys](bug-switch-added-again-gets-no-keys.md) | A switch that was removed and added again got no new keys |
+| [bug-switch-did-not-wait-for-a-new-backup](bug-switch-did-not-wait-for-a-new-backup.md) | A switch missed the first packet of a new backup, and a revert its sample |
 | [bug-switch-misses-calibration-of-added-neighbour](bug-switch-misses-calibration-of-added-neighbour.md) | A switch missed the calibration of a neighbour that was removed and added again |
 | [bug-switching-off-is-a-failover](bug-switching-off-is-a-failover.md) | Switching off for the night leaves racks on the spare desk |
 | [bug-table-is-lost-without-a-word](bug-table-is-lost-without-a-word.md) | A table that was lost with the store was replaced without a word |
 | [bug-table-waits-for-a-dead-stream-again-and-again](bug-table-waits-for-a-dead-stream-again-and-again.md) | An output was silent, with no route to report it, while its table waited |
+| [bug-tagged-flac-was-refused](bug-tagged-flac-was-refused.md) | A whole FLAC with a cover picture was refused as cut |
 | [bug-take-is-lost-without-a-word](bug-take-is-lost-without-a-word.md) | Takes lost sound, and nothing said so |
 | [bug-take-omits-a-tone](bug-take-omits-a-tone.md) | A take had the route's sound where its output played a tone |
 | [bug-take-over-did-nothing-on-software-stamps](bug-take-over-did-nothing-on-software-stamps.md) | With software stamps, `order take-over` was acknowledged and did nothing |
@@ -625,6 +679,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-take-over-spent-on-an-old-estimate](bug-take-over-spent-on-an-old-estimate.md) | An order to take over was lost just after a long cut |
 | [bug-take-over-to-a-device](bug-take-over-to-a-device.md) | A take-over was acknowledged by a device |
 | [bug-takeover-fails-with-no-alarm](bug-takeover-fails-with-no-alarm.md) | A takeover was `failing` for 5 s, with no reason given |
+| [bug-takeover-on-a-segment-cost-the-lock](bug-takeover-on-a-segment-cost-the-lock.md) | Behind transparent switches, a takeover cost the lock |
 | [bug-test-relay-reads-the-header-as-sound](bug-test-relay-reads-the-header-as-sound.md) | A test's relay took the RTP header extension for sound |
 | [bug-test-waits-for-the-hosts-stamps](bug-test-waits-for-the-hosts-stamps.md) | A test of orders waited for the host's stamps to be good |
 | [bug-thawed-leader-answers](bug-thawed-leader-answers.md) | A deposed leader that was resumed listed old routes, and overwrote the NMOS registry |
@@ -644,6 +699,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-two-boxes-cast-one-vote](bug-two-boxes-cast-one-vote.md) | Two boxes cast one vote, and a spare that was safe cast none |
 | [bug-two-exchanges-bore-out-a-bad-one](bug-two-exchanges-bore-out-a-bad-one.md) | Two exchanges that came together bore out a bad one |
 | [bug-two-false-holdovers](bug-two-false-holdovers.md) | Two clocks said holdover while over a sample out |
+| [bug-two-gst-sources-shred-one-output](bug-two-gst-sources-shred-one-output.md) | Two GStreamer sources on one output each lost half of its sound |
 | [bug-two-nights-with-edits-and-latencies](bug-two-nights-with-edits-and-latencies.md) | Two nights of `--edits --latency --armed` |
 | [bug-typo-stops-a-controller-on-etcd](bug-typo-stops-a-controller-on-etcd.md) | A typo in the show file stopped a controller on etcd |
 | [bug-typo-stops-a-controller](bug-typo-stops-a-controller.md) | A typo in the show file stopped a controller whose store was good |
@@ -656,6 +712,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-unheard-controller-lists-an-old-show](bug-unheard-controller-lists-an-old-show.md) | A controller that had heard no node listed an old show as the show |
 | [bug-unheard-leaders-outbid-each-other](bug-unheard-leaders-outbid-each-other.md) | Two leaders that shared no network outbid each other 110 times a second, with no alarm |
 | [bug-unlisted-clock-was-believed](bug-unlisted-clock-was-believed.md) | A lock was 344 µs out, by way of a clock that the show did not list |
+| [bug-unmute-after-a-revert-sounds-the-backup](bug-unmute-after-a-revert-sounds-the-backup.md) | An unmute after a revert sounded the backup source |
 | [bug-unmute-sounds-a-moved-streams-old-sender](bug-unmute-sounds-a-moved-streams-old-sender.md) | An unmute sounded the old sender of a stream that an apply had moved |
 | [bug-unprotected-apply-is-superseded](bug-unprotected-apply-is-superseded.md) | An emergency apply that was `unprotected` was `superseded` on a retry |
 | [bug-unrelated-edit-drops-a-recovered-apply](bug-unrelated-edit-drops-a-recovered-apply.md) | After a lost store, any request at a receiver dropped the apply that it had missed |
@@ -672,10 +729,12 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-waiting-delay-undoes-a-cue](bug-waiting-delay-undoes-a-cue.md) | A delay that waited for its sample undid an armed patch that had fired meanwhile |
 | [bug-waiting-refusal-has-no-record](bug-waiting-refusal-has-no-record.md) | A refusal that waited through a change of leader was missing from the evidence |
 | [bug-waiting-route-falls-silent](bug-waiting-route-falls-silent.md) | An old route that waited for its successor fell silent at an apply |
+| [bug-waiting-unmute-blamed-a-network](bug-waiting-unmute-blamed-a-network.md) | An unmute that waited for an old source blamed the red network |
 | [bug-wav-ignored-behind-transparent-switches](bug-wav-ignored-behind-transparent-switches.md) | A rehearsal with no boundary switch acknowledged a new `wav`, and ignored it |
 | [bug-what-if-forgets-an-outgoing-route](bug-what-if-forgets-an-outgoing-route.md) | `what-if` forgot the route that played behind a pending patch |
 | [bug-what-if-forgot-armed-changes](bug-what-if-forgot-armed-changes.md) | `what-if` called a cut safe though an armed change needed that box |
 | [bug-what-if-gives-a-controller-its-own-cables](bug-what-if-gives-a-controller-its-own-cables.md) | `what-if` gave a controller cables of its own, though it ran on the desk |
+| [bug-wide-device-missed-a-clip](bug-wide-device-missed-a-clip.md) | A device with over 128 channels could miss a short clip |
 | [bug-wide-route-never-fails-over](bug-wide-route-never-fails-over.md) | A route that was wider than its sound card never stayed on its backup |
 | [bug-wider-stream-undoes-edits](bug-wider-stream-undoes-edits.md) | A wider stream undid the crew's edits |
 | [bug-withdrawal-forgets-a-restarted-receiver](bug-withdrawal-forgets-a-restarted-receiver.md) | After a blackout and one more restart, a withdrawal did not name the receiver that had switched |
