@@ -24,6 +24,15 @@ Result<> RotatingFile::append(const std::string& line) {
   return ready.and_then([&] { return write_whole(line + '\n'); });
 }
 
+std::vector<std::filesystem::path> RotatingFile::paths() const {
+  return {path_, of_age(1), path_.has_parent_path() ? path_.parent_path() : "."};
+}
+
+std::filesystem::path RotatingFile::of_age(int age) const {
+  if (age == 0) return path_;
+  return path_.parent_path() / fmt::format("{}.{}{}", path_.stem().string(), age, path_.extension().string());
+}
+
 Result<> RotatingFile::reopen() {
   std::error_code ignored;
   std::filesystem::create_directories(path_.parent_path(), ignored);
@@ -36,10 +45,6 @@ Result<> RotatingFile::reopen() {
 
 Result<> RotatingFile::rotate() {
   file_ = {};
-  const auto of_age = [&](int age) {
-    if (age == 0) return path_;
-    return path_.parent_path() / fmt::format("{}.{}{}", path_.stem().string(), age, path_.extension().string());
-  };
   // Only the files before the first free name move, so a rotation that is tried again pushes no more of them out.
   int age = 0;
   while (age < kOlderFiles && access(of_age(age).c_str(), F_OK) == 0) ++age;

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <string>
+#include <vector>
 
 #include "os/descriptor.hpp"
 
@@ -15,7 +16,11 @@ class RotatingFile {
   /// A line that fails leaves nothing in the file, so it may be tried again.
   Result<> append(const std::string& line);
 
+  /// All that an append may have changed: the file, what it was until a rotation, and their folder.
+  std::vector<std::filesystem::path> paths() const;
+
  private:
+  std::filesystem::path of_age(int age) const;
   Result<> reopen();
   Result<> rotate();
   Result<> write_whole(std::string_view text);

@@ -35,6 +35,8 @@ void ShowLogWriter::run(const std::stop_token& stop) {
     lock.unlock();
     if (dropped > 0 && !write(loss_of(dropped), stop)) return;
     if (!write(line, stop)) return;
+    syncer_.add(file_.paths());
+    if (const std::optional<Error> error = syncer_.take_error()) spdlog::warn("{}", error->message);
     lock.lock();
   }
 }

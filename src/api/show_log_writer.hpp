@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "api/rotating_file.hpp"
+#include "os/file_syncer.hpp"
 
 namespace corvane::api {
 
@@ -27,6 +28,7 @@ class ShowLogWriter {
   bool write(const std::string& line, const std::stop_token& stop);
 
   RotatingFile file_;
+  FileSyncer syncer_;
   std::mutex mutex_;  ///< of the next two
   std::deque<std::string> waiting_;
   std::size_t dropped_ = 0;

@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "media/file_place.hpp"
-#include "native/file_syncer.hpp"
+#include "os/file_syncer.hpp"
 
 namespace corvane::native {
 

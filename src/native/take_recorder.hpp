@@ -5,9 +5,9 @@
 #include <thread>
 
 #include "control/telemetry.hpp"
-#include "native/file_syncer.hpp"
 #include "native/program_ports.hpp"
 #include "native/take_schedule.hpp"
+#include "os/file_syncer.hpp"
 #include "recording/take_file.hpp"
 
 namespace corvane::native {

@@ -277,14 +277,31 @@ def test_a_take_is_refused_while_no_device_records(tmp_path):
         assert len(studio.change("record", "start")["takes"]) == 1
 
 
+def watch_disk(folder, patch):
+    """For the programs that start next: see stalling_takes.c."""
+    shim = folder / "slow.so"
+    subprocess.run(["cc", "-shared", "-fPIC", f'-DFOLDER="{folder}"', Path(__file__).with_name("stalling_takes.c"), "-o", shim], check=True)
+    patch.setenv("LD_PRELOAD", str(shim))
+    patch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
+
+
+def test_the_show_log_is_synced_as_a_take_is(tmp_path, monkeypatch):
+    show = as_file(re.sub(r', wav = "\S+"', "", SHOW), tmp_path / "show.toml")
+    (tmp_path / "synced").touch()
+    with open_hall(tmp_path) as hall:
+        hall.add_bridges()
+        machine = hall.add_machine("control", 3)
+        with monkeypatch.context() as patch:
+            watch_disk(tmp_path, patch)
+            controller = machine.start_node("controller", show, "--store", tmp_path / "db", "--show-log", tmp_path / "takes" / "log.jsonl")
+        controller.await_that(lambda: {"takes", "log.jsonl"} <= set((tmp_path / "synced").read_text().split()))
+
+
 def test_a_take_is_synced_as_it_goes_and_a_stalled_disk_raises_an_alarm(tmp_path, monkeypatch):
-    shim = tmp_path / "slow.so"
-    subprocess.run(["cc", "-shared", "-fPIC", f'-DFOLDER="{tmp_path}"', Path(__file__).with_name("stalling_takes.c"), "-o", shim], check=True)
     with open_hall(tmp_path) as hall:
         studio = Studio(hall, records=False)
         with monkeypatch.context() as patch:
-            patch.setenv("LD_PRELOAD", str(shim))
-            patch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
+            watch_disk(tmp_path, patch)
             studio.start_recorder()
         studio.change("record", "start")
         wanted = {"takes", "rec-take-001.wav", "rec-take-001.gaps.csv"}

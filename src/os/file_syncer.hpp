@@ -11,7 +11,7 @@
 
 #include "base/result.hpp"
 
-namespace corvane::native {
+namespace corvane {
 
 class FileSyncer {
  public:
@@ -31,4 +31,4 @@ class FileSyncer {
   std::jthread thread_;
 };
 
-}  // namespace corvane::native
+}  // namespace corvane

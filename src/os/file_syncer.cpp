@@ -1,4 +1,4 @@
-#include "native/file_syncer.hpp"
+#include "os/file_syncer.hpp"
 
 #include <fcntl.h>
 #include <unistd.h>
@@ -10,7 +10,7 @@
 #include "base/time.hpp"
 #include "os/descriptor.hpp"
 
-namespace corvane::native {
+namespace corvane {
 
 FileSyncer::FileSyncer() : thread_(std::bind_front(&FileSyncer::run, this)) {}
 
@@ -33,7 +33,8 @@ void FileSyncer::run(const std::stop_token& stop) {
       lock.unlock();
       int error = 0;
       // A file may have been moved away meanwhile, and some file systems cannot sync a folder.
-      if (const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC)); file && fdatasync(file.number()) != 0)
+      if (const Descriptor file(open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+          file && fdatasync(file.number()) != 0)
         error = errno == EINVAL ? 0 : errno;
       lock.lock();
       if (error != 0) error_ = fail("It cannot sync {}: {}", path.filename().string(), std::strerror(error)).value();
@@ -41,4 +42,4 @@ void FileSyncer::run(const std::stop_token& stop) {
   }
 }
 
-}  // namespace corvane::native
+}  // namespace corvane
