@@ -49,6 +49,7 @@ enum class Cause : std::uint8_t {
   backup_source,  ///< routes play from their backup, or their backup does not arrive
   split_sources,  ///< outputs with the same two sources are not on the same one
   activation,     ///< one that an NMOS client had scheduled has failed
+  output,         ///< one of its two sound cards has gone
 };
 
 struct Alarm {
@@ -101,7 +102,7 @@ constexpr std::string_view name(Cause cause) {
       "skew",         "margin",      "gaps",          "out-of-place",  "no-grandmaster", "no-backup",
       "clock-adrift", "wrong-time",  "store",         "duplicate",     "not-understood", "wrong-key",
       "other-show",   "disk",        "round-trip",    "reference",     "input",          "fork",
-      "silence",      "clipping",    "backup-source", "split-sources", "activation"};
+      "silence",      "clipping",    "backup-source", "split-sources", "activation",     "output"};
   return kNames[static_cast<int>(cause)];
 }
 

@@ -41,6 +41,12 @@ void find_feed_trouble(const Survey& survey, std::vector<Alarm>& alarms) {
         "It has reached full scale in the last few seconds, which may be heard as distortion.",
         "Turn the source down, or the output's gain if that is above 0 dB. `corvane output list` names them all."},
        alarms);
+  find(survey, &control::LineCheck::short_of_a_card,
+       {"", Cause::output, Severity::warning, "A sound card has gone from ",
+        "They sound only on the other card that they are joined to.",
+        "Plug it in again. If the other card has replaced it, part each port from that one for a few seconds, and join "
+        "it again."},
+       alarms);
 }
 
 }  // namespace corvane::alarms

@@ -46,7 +46,7 @@ struct mapping::Schema<media::Gap> {
   }
 };
 CORVANE_FIELDS(InputReading, stream, peaks);
-CORVANE_FIELDS(LineCheck, tones, silent, clipping);
+CORVANE_FIELDS(LineCheck, tones, silent, clipping, short_of_a_card);
 CORVANE_FIELDS(media::Thumbnail, width, height, pixels);
 CORVANE_FIELDS(media::Reading, output, peaks, picture);
 CORVANE_FIELDS(SoundSystem, input, output);

@@ -69,6 +69,7 @@ struct LineCheck {
   std::vector<media::OutputId> tones;
   std::vector<media::OutputId> silent;  ///< this and the next are only of outputs that have that alarm
   std::vector<media::OutputId> clipping;
+  std::vector<media::OutputId> short_of_a_card{};  ///< one has gone, and another is left
 
   bool operator==(const LineCheck&) const = default;
 };

@@ -53,8 +53,9 @@ struct CardLink {
   std::atomic<Duration> show_ahead{};                         ///< of the crystal. Zero until the clock is set
   WakeEvent wake;                                             ///< raised whenever a period's inputs can be captured
   std::atomic<Duration> quickest_callback = Duration::max();  ///< from a period's start until its inputs were ready
-  std::array<std::atomic<bool>, CardBridge::kMostChannels> goes_nowhere{};  ///< outputs that the card lacks
-  std::array<std::atomic<bool>, CardBridge::kMostChannels> lacks_input{};   ///< ports whose zeros are no sound
+  std::array<std::atomic<bool>, CardBridge::kMostChannels> goes_nowhere{};        ///< outputs that the card lacks
+  std::array<std::atomic<bool>, CardBridge::kMostChannels> lacks_input{};         ///< ports whose zeros are no sound
+  std::array<std::atomic<bool>, CardBridge::kMostChannels> is_short_of_a_card{};  ///< outputs, that have another
 };
 
 /// Its methods are called by one thread at a time, and may block.

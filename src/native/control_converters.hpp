@@ -37,6 +37,9 @@ class ControlConverters final : public platform::Converters, private recording::
     const std::optional<Timeline>& count = clock_.samples();
     return files_->place(media::sample_at(count ? count->show_time(clock_.now()) : ShowTime{}), clock_.is_set(), told);
   }
+  std::vector<media::OutputId> outputs_short_of_a_card() const override {
+    return card_ ? card_->outputs_short_of_a_card() : std::vector<media::OutputId>{};
+  }
   std::string card() const override { return card_ ? card_->description() : ""; }
 
   void set_level(media::OutputId output, media::OutputLevel level, bool is_ramped) override {

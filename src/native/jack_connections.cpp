@@ -77,8 +77,7 @@ std::optional<std::string> JackConnections::joined_card() const {
 }
 
 bool JackConnections::awaits_card() const {
-  return !joined_card() &&
-         std::ranges::any_of(peers_, [](const auto& it) { return it.second.is_card && it.second.is_awaited; });
+  return std::ranges::any_of(peers_, [](const auto& it) { return it.second.is_card && it.second.is_awaited; });
 }
 
 void JackConnections::check(jack_client_t* client, jack_port_t* port, const std::atomic<std::uint64_t>& periods) {
@@ -91,7 +90,8 @@ void JackConnections::check(jack_client_t* client, jack_port_t* port, const std:
   });
   forget_parted(port, periods, has_stand_in);
   has_lost_peer_ = joined.empty() && std::ranges::any_of(peers_, [](const auto& it) { return it.second.is_awaited; });
-  if (const bool is_lost = awaits_card() && !has_stand_in; std::exchange(has_lost_card_, is_lost) != is_lost)
+  if (const bool is_lost = awaits_card() && !joined_card() && !has_stand_in;
+      std::exchange(has_lost_card_, is_lost) != is_lost)
     is_lost ? spdlog::warn("{} waits for its sound card", own)
             : spdlog::info("{} has its sound card, or another peer", own);
   // To join a client that is still being activated stalls jackd 2 until its timeout.

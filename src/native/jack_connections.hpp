@@ -38,6 +38,9 @@ class JackConnections {
   /// Whether the port's card has gone, and nothing has taken its place. A recorder or a meter does not.
   bool has_lost_card() const { return has_lost_card_; }
 
+  /// Whether a card of the port has gone while another stays. Only the crew knows if that one was meant to replace it.
+  bool is_short_of_a_card() const { return awaits_card() && joined_card(); }
+
   /// Whether the port is joined to nothing, though the crew has not parted it.
   bool has_lost_peer() const { return has_lost_peer_; }
 

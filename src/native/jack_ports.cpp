@@ -86,6 +86,7 @@ void JackPorts::note_unjoined_ports() {
                                (unjoined_inputs_.contains(input) && jack_port_connected(inputs_[input]) == 0);
   }
   for (std::size_t output = 0; output < link_.bridge.outputs(); ++output) {
+    link_.is_short_of_a_card[output] = output < outputs_.size() && output_connections_[output].is_short_of_a_card();
     link_.goes_nowhere[output] = output >= outputs_.size() || output_connections_[output].has_lost_card() ||
                                  (output >= card_outputs_ && jack_port_connected(outputs_[output]) == 0);
   }

@@ -63,6 +63,14 @@ class SoundCard {
   /// False when the card has taken the block's first sample already. Safe in real time.
   bool play(const media::Block& block);
 
+  std::vector<media::OutputId> outputs_short_of_a_card() const {
+    std::vector<media::OutputId> outputs;
+    for (std::size_t output = 0; output < bridge_.outputs(); ++output) {
+      if (link_.is_short_of_a_card[output]) outputs.push_back(static_cast<media::OutputId>(output));
+    }
+    return outputs;
+  }
+
   CardLevels& levels() { return bridge_.levels(); }
 
   /// For people: which card, at what rate and period.

@@ -29,7 +29,7 @@ bool FeedWatch::hear(std::span<const media::Reading> readings, LocalTime now, co
       if (peak * boost >= kClipped) watched.clipped = now;
     }
   }
-  control::LineCheck next{found.tones, {}, {}};
+  control::LineCheck next{found.tones, {}, {}, found.short_of_a_card};
   for (auto& [output, watched] : watched_) {
     if (!watched.sounded) watched.sounded = now;
     const Duration allowed = watched.settings[Setting::silence_alarm] * 1s;

@@ -44,6 +44,7 @@ class RouteKeeper final : private control::Playout, private control::RouteClient
 
   bool watches_feeds() const { return feed_watch_.is_watching(); }
   void hear(std::span<const media::Reading> readings) {
+    logbook().line_check().short_of_a_card = converters_.outputs_short_of_a_card();
     if (feed_watch_.hear(readings, clock_.now(), logbook().line_check())) agent_.hurry();
   }
 

@@ -339,7 +339,7 @@ def test_a_card_that_was_joined_before_the_old_one_went_replaces_it(hall):
 
 
 def start_amp_that_will_grow(hall):
-    """Returns an amplifier with one output, and a function that applies a second output and an input."""
+    """Returns an amplifier with one output, a function that applies a second output and an input, and one that gives the status."""
     text = hall.pace.show(SHOW).replace('to = "amp"', 'to = "amp", channels = 1')
     text += 'controller = [{ name = "control", switch = "core" }]\n'
     show = as_file(text.replace("outputs = 2", "outputs = 1"), hall.folder / "show.toml")
@@ -348,20 +348,34 @@ def start_amp_that_will_grow(hall):
     machines["gm"].start_node("grandmaster", show)
     machines["control"].start_node("controller", show, "--store", hall.folder / "control.db")
     machines["box"].start_node("device", show, "--disk", hall.folder / "box")
-    amp = machines["amp"].start_node("device", show, "--jack", "--connect", "--disk", hall.folder / "amp")
+    amp = machines["amp"].start_node("device", show, "--jack", "--connect", "--verbose", "--disk", hall.folder / "amp")
     amp.await_line("plays tone")
 
     def grow():
         machines["control"].run(CORVANE, "show", "apply", as_file(after, hall.folder / "after.toml"))
         amp.await_line("JACK now has 1 inputs and 2 outputs")
 
-    return amp, grow
+    return amp, grow, lambda: machines["control"].run(CORVANE, "status").stdout
+
+
+def test_a_second_card_on_an_output_does_not_hide_the_loss_of_the_first(hall):
+    start_jackd(hall, inputs=0, outputs=0)
+    card = plug_card(hall)
+    amp, _, status = start_amp_that_will_grow(hall)
+    amp.await_line("JACK has")
+    plug_card(hall, "headset")
+    assert hall.run("jack_connect", "amp:output_1", "headset:out_1").returncode == 0
+    amp.await_line("amp:output_1 is joined to headset")
+    card.interrupt()
+    amp.await_that(lambda: "A sound card has gone from amp:1" in status())
+    plug_card(hall)
+    amp.await_that(lambda: "A sound card has gone" not in status())
 
 
 def test_ports_that_an_apply_adds_go_to_the_card_that_replaced_the_first(hall):
     start_jackd(hall, inputs=0, outputs=0)
     card = plug_card(hall)
-    amp, grow = start_amp_that_will_grow(hall)
+    amp, grow, _ = start_amp_that_will_grow(hall)
     amp.await_line("JACK has")
     card.interrupt()
     amp.await_line("amp:output_1 waits for its sound card")
@@ -377,7 +391,7 @@ def test_ports_that_an_apply_adds_go_to_the_same_card_though_another_is_now_list
     start_jackd(hall, inputs=0, outputs=0)
     earlier, _ = plug_card(hall, "earlier"), plug_card(hall)
     earlier.interrupt()  # which frees the first slots
-    _, grow = start_amp_that_will_grow(hall)
+    _, grow, _ = start_amp_that_will_grow(hall)
     plug_card(hall, "headset")
     grow()
     assert peers_of(hall, "amp:output_2", "amp:talk_1") == [["card:out_2"], ["card:in_1"]]
