@@ -6,9 +6,9 @@
 
 **Cause.** The header was read again, and only its channels were compared.
 
-**Fix.** A file of another length is not sent, and the `input` alarm says why. So is one of the same length whose sound differs: each block keeps a digest, and up to 16 of those that have been read are read again.
+**Fix.** A file of another length is not sent, and the `input` alarm says why. So is one of the same length whose sound differs: each block keeps a digest, and up to 16 of those that have been read are read again. Every other is compared as it is next loaded.
 To stop at any change of the file would have silenced a show whose folder was only copied again.
 
-**Cost.** Silence until the file is applied under a new name. An edit that misses those 16 blocks plays. To find it would mean reading every long file whole, at each start.
+**Cost.** Silence until the file is applied under a new name. An edit only of blocks that have never been read plays. To find it would mean reading every long file whole, at each start.
 
-**Test.** `ASoundFile.ThatIsWrittenOverIsNotPlayedAtItsOldLength` and `ThatIsWrittenOverAtTheSameLength*`.
+**Test.** `ASoundFile.ThatIsWrittenOverIsNotPlayedAtItsOldLength` and `ThatIsWrittenOverAtTheSameLength*`; `AnEditedSoundFile.*`.

@@ -93,14 +93,19 @@ Result<> SoundFile::decode(std::size_t block, std::vector<std::uint8_t>& bytes) 
   }
   const std::size_t digest = std::hash<std::string_view>{}({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
   std::optional<std::size_t>& known = blocks_[block].digest;
-  if (stamp_ != same_at_ && known != digest) return written_over(path_, "another sound");
+  if (was_written_ && known && known != digest) {
+    same_at_.reset();
+    std::erase(sounding_, block);
+    sounding_.insert(sounding_.begin(), block);
+    return written_over(path_, "another sound");
+  }
   if (!known && std::ranges::any_of(bytes, [](std::uint8_t it) { return it != 0; })) sounding_.push_back(block);
   known = digest;
   return {};
 }
 
 /// By its old header, a file that has been written over could be loud noise. But it may only have been copied again, so
-/// it plays on if samples of all that has been read of it are the same.
+/// it plays on if samples of all that has been read of it are the same, until it comes to a block that is not.
 Result<> SoundFile::read_again() {
   constexpr std::size_t kSamples = 16;
   Result<> same = read_header();
@@ -108,6 +113,7 @@ Result<> SoundFile::read_again() {
   if (std::cmp_not_equal(sound_.channels(), file_channels_))
     return fail("{} no longer has {} channels", path_.string(), file_channels_);
   if (frames_now_ != frames_) return written_over(path_, "another length");
+  was_written_ = true;
   std::vector<std::uint8_t> unused;
   for (std::size_t each = 0; same && each < sounding_.size(); each += sounding_.size() / kSamples + 1)
     same = decode(sounding_[each], unused);

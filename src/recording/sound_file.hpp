@@ -63,9 +63,11 @@ class SoundFile {
   std::int64_t next_frame_ = 0;  ///< that `sound_` would read
   std::size_t frame_bytes_ = 0;
   std::vector<Block> blocks_;
-  std::vector<std::size_t> held_;      ///< the blocks that have memory
-  std::vector<std::size_t> sounding_;  ///< the blocks that have been read, but for silent ones
-  std::optional<Stamp> same_at_;       ///< when the file was last known to hold the sound that it was opened with
+  std::vector<std::size_t> held_;  ///< the blocks that have memory
+  std::vector<std::size_t>
+      sounding_;                  ///< the blocks that have been read, but for silent ones. One that differs goes first
+  std::optional<Stamp> same_at_;  ///< when the file was last known to hold the sound that it was opened with
+  bool was_written_ = false;      ///< since it was opened
   bool is_whole_ = false;
 };
 

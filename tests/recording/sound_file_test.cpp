@@ -47,6 +47,45 @@ TEST_F(ASoundFile, ThatIsWrittenOverAtTheSameLengthPlaysOnOnlyIfItsSoundIsTheSam
   EXPECT_TRUE(file->keep_only({10'000}));
 }
 
+struct AnEditedSoundFile : ASoundFile {
+  static constexpr std::int64_t kBlocks = 64;
+
+  AnEditedSoundFile() {
+    write(kBlocks * SoundFile::kBlockFrames);
+    file = SoundFile::open(path, 1).value();
+  }
+
+  bool loads(std::int64_t block) const { return file->keep_only({block * SoundFile::kBlockFrames}).has_value(); }
+
+  void set_first_sample(std::int64_t block, std::int16_t level) const {
+    const auto before = std::filesystem::last_write_time(path);
+    {
+      SndfileHandle sound(path, SFM_RDWR);
+      sound.seek(block * SoundFile::kBlockFrames, SEEK_SET);
+      ASSERT_EQ(sound.write(&level, 1), 1);
+    }
+    std::filesystem::last_write_time(path, before + std::chrono::seconds(1));
+  }
+
+  std::unique_ptr<SoundFile> file;
+};
+
+TEST_F(AnEditedSoundFile, StopsAtOneChangedSampleThatItHasPlayedBeforeUntilThatIsPutBack) {
+  for (std::int64_t block = 0; block < kBlocks; ++block) ASSERT_TRUE(loads(block));
+  set_first_sample(7, 2);
+  EXPECT_FALSE(loads(7));
+  EXPECT_FALSE(loads(8));
+  set_first_sample(7, 1);
+  EXPECT_TRUE(loads(8));
+  EXPECT_TRUE(loads(7));
+}
+
+TEST_F(AnEditedSoundFile, DISABLED_StopsAtAChangeInAPartThatItHasYetToRead) {
+  ASSERT_TRUE(loads(0));
+  set_first_sample(7, 2);
+  EXPECT_FALSE(loads(7));
+}
+
 TEST_F(ASoundFile, WhoseHeaderCountsOnlyAPartOfItIsRefusedByItsSenderToo) {
   write(10'000);
   std::filesystem::resize_file(path, 1 << 20);
