@@ -1,6 +1,6 @@
 # What a receiver cannot know
 
-Model-labelled. Each row of the first table claims that no build can mend something, by two runs that look alike. None has been checked independently yet.
+Model-labelled. Each row of the first table claims that no build can mend something, by two runs that look alike. [A review](test-review-7.md) says which of them hold.
 
 | Limit | The two runs | Why no choice suits both |
 |---|---|---|
@@ -22,4 +22,29 @@ Model-labelled. Each row of the first table claims that no build can mend someth
 | A rack whose senders missed a change of latency too echoes, though it hears its neighbours (KB20) | Mended, unless those neighbours have restarted: a box would have to keep its versions on its disk. Following any neighbour was [tried and undone](bugs/bug-missed-latency-echoes-for-ever.md). |
 | Two boxes that claim one node both run with no controller (KB31) | The boxes would have to hear each other. Across a cut they cannot. |
 | A foreign stream of pictures, or of uneven packets, loses 100 ms if only its sequence number jumps | Another way to tell that from a replay. [Even packets have one](bugs/bug-foreign-stream-loses-100-ms.md). |
-| A route's first 107 ms, and incidents beyond 512 (KB40); gaps at 600 installed devices (KB41) | Not tried. |
+| Gaps at 600 installed devices (KB41) | Not run again: it takes 25 idle cores. |
+
+## What each costs
+
+Each row has an expected failure, in `test_receiver_limits.py` unless it says otherwise. None of these fixes has been built.
+
+| Bug | Seen | What a fix needs |
+|---|---|---|
+| An old disk (KB16) | A removed route plays from 1 s after show time. | Neighbours that keep the version of each rack's table. |
+| [A first night's rack that has heard no box](bugs/bug-blank-rack-boots-first.md) | Silent from the end of its cut, as `no-table`. | Boxes that save the show time at which they were first told. |
+| Moved card inputs (KB86) | 3 packets at each rack, reported. | Both ends switch on one sample, as for a change of latency. |
+| A power-up (KB74) | With a controller it plays within 10 ms of having show time. With none, after 1,002 ms. | A shorter wait for a controller, at the risk of a stale table. |
+| That wait's first half (KB40) | 501 ms unreported. | `TableWait` must know which routes the table had from the first moment, or it would report routes that were added meanwhile. |
+| A life's end (KB40) | 9 ms unreported. | A report at each deadline. |
+| 512 incidents (KB40) | 512 gaps of 600 reach the log. | Room on the disk. |
+| Incidents that are not gaps (KB9) | A cable fault is lost with the rack's power. | To save them too, which is a write for each change of lock. |
+| A late `playback` (KB32) | `acknowledged`, and `late` is false, for a sender that was told over a second late. | Boxes that say when they took a version. |
+| Cut IGMP (KB83), in `test_native_rehearsal.py` | About 1.3 s lost in a cut of 4 s, and reported. | Switches that track each member. |
+| A stall under a foreign stream (KB89), `second-lane-covers-no-foreign-stream` | Reported gaps, where our own streams have none. | The second lane must share what the first has learnt of the stream's stamps. |
+| A program's last part of a packet, `programs-last-samples-miss-a-short-latency` | It is not sent in time. | A program that has ended looks like one that is late. To go by the shortest latency was [tried and undone](bugs/bug-program-loses-the-ends-of-its-sound.md). |
+
+## What did not show again
+
+- **A route's first 107 ms (KB40).** After a power-up under a controller, and after a patch, an outage is reported from the first 10 ms: `test_a_route_that_begins_in_an_outage_reports_it_from_its_first_packets`. The checker still allows 107.
+- **Unreported gaps after a stall of 1.5 s (KB41).** Every process of a native rehearsal of five nodes at 100 ms was stopped twice for 1.5 s, on the wall clock. Three nights missed 2,820, 5,660 and 5,664 packets, and reported just those. The third also broke `election`, which was not traced; the checker was not told of the stops.
+- **Losses beside stalls shorter than the latency (KB89).** The same plant lost nothing in three nights with ten stops of 50 ms each, on a busy host. They had no other fault, so they say little of the nights that showed it.

@@ -1,8 +1,8 @@
 # A second JACK card hid the loss of the first
 
-**Seen.** An output was joined to the PA's card and to a headset. The PA's card was unplugged, and nothing said so.
+**Seen.** If an output was joined to the PA's card and to a headset, and the PA's card was unplugged, nothing said so.
 
-**Found by.** An independent test of sound cards.
+**Found by.** Our list of known issues, where it had no test.
 
 **Cause.** A port had lost its card only if it was joined to no other.
 

@@ -17,6 +17,7 @@ from show_edits import write_edit
 from test_changeover import cut_unseen
 from test_listen import RIFF, Speaker, read_wav
 from test_pcap import tshark
+from test_successor_clients import StillOpen
 
 SHOW = f"""
 latency = "100ms"
@@ -171,14 +172,17 @@ def test_joins_that_a_switch_forgot_or_never_got_are_repeated_without_a_query(tm
     assert [name for name in ("array", "wedge") if is_back(run, name, 13)] == ["array", "wedge"]
 
 
-def test_a_stream_that_a_bridge_drops_since_a_fault_stopped_the_receivers_igmp_is_not_owed(tmp_path):
+@pytest.mark.xfail(reason="an open bug", strict=True, raises=StillOpen)
+def test_a_rack_whose_igmp_is_cut_keeps_a_stream_that_its_neighbour_leaves(tmp_path):
+    """Until it does, the gap must be reported, and the checker must not owe it."""
     night = """duration = "11s"
     event = [{ at = "4s", for = "4s", do = "cut", node = "array", traffic = "control" },
              { at = "5s", do = "remove-route", node = "wedge", output = 1 }]"""
     with open_pace("deadlines", tmp_path) as pace:
         run = rehearse(tmp_path, SHOW.replace('to = "array"', 'to = ["array", "wedge"]'), night, "--native", prefix=pace.prefix)
-    assert run.report["gaps_true"] > 0
     run.assert_holds("play", "gaps")
+    if run.report["gaps_true"] > 0:
+        raise StillOpen
 
 
 def test_a_handover_that_is_ordered_through_the_api_is_not_taken_for_a_second_leader(tmp_path):

@@ -129,13 +129,25 @@ TEST(DisplayRings, AreNotUsedUpByAFaderOnTheDelay) {
   }
 }
 
+struct Rest : platform::Converters {
+  bool capture(const media::Stream& /*stream*/, media::PacketNumber /*packet*/, MutableBytes /*content*/) override {
+    return true;
+  }
+  bool play(const media::Block& /*block*/) override { return true; }
+};
+
+TEST(ProgramPorts, DISABLED_SendTheEndOfASoundInTimeForTheShortestLatency) {
+  Rest rest;
+  const auto ports = std::make_unique<ProgramPorts>(ProgramPorts::User::program);
+  ports->follow({.latency = 1h, .own_latencies = {100ms, 100ms}, .inputs = {{{"mono", kMono}}}});
+  ports->set_time({machine_now(), media::time_of(kNow) + 99ms});
+  ASSERT_EQ(ports->inputs.at(0)->write_audio(kNow, std::vector<std::int32_t>(20), kNow), Written::done);
+  std::array<std::uint8_t, 144> content{};
+  EXPECT_TRUE(ProgramConverters(rest, ports.get()).capture(kMono, kPacket, content));
+}
+
 TEST(ProgramPorts, WaitForTheRestOfAPacketThatSomeReceiverCouldStillPlay) {
-  struct Rest : platform::Converters {
-    bool capture(const media::Stream& /*stream*/, media::PacketNumber /*packet*/, MutableBytes /*content*/) override {
-      return true;
-    }
-    bool play(const media::Block& /*block*/) override { return true; }
-  } rest;
+  Rest rest;
   const auto ports = std::make_unique<ProgramPorts>(ProgramPorts::User::program);
   ports->follow({.latency = 1ms, .own_latencies = {1h, 1h}, .inputs = {{{"mono", kMono}}}});
   ports->set_time({machine_now(), media::time_of(kNow + 4800)});

@@ -20,9 +20,11 @@ class TwoLaneDevice final : media::ReceiverActions {
   static constexpr int kOutputs = 4;
   static constexpr StreamId kStreams = 3;
 
-  explicit TwoLaneDevice(std::uint64_t seed) : seed_(seed), tasks_{&engine_, &engine_.add_standby(lanes_[1])} {
+  /// With a `dialect`, it takes the streams that it plays for foreign ones.
+  explicit TwoLaneDevice(std::uint64_t seed, std::optional<media::Dialect> dialect = {})
+      : seed_(seed), dialect_(dialect), tasks_{&engine_, &engine_.add_standby(lanes_[1])} {
     engine_.set_senders({{media::Sender(eight_channels(9), kLatency)}});
-    const std::array<media::Route, kStreams> all{{{eight_channels(0)}, {eight_channels(1)}, {eight_channels(2)}}};
+    const std::array<media::Route, kStreams> all{{{heard(0)}, {heard(1)}, {heard(2)}}};
     engine_.receiver().prepare(all);
   }
 
@@ -53,8 +55,7 @@ class TwoLaneDevice final : media::ReceiverActions {
     for (media::OutputId output = 0; output < kOutputs;) {
       const auto channels = static_cast<std::uint16_t>(1 + random.below(kOutputs - output));
       const auto delay = static_cast<std::int32_t>(with_delays ? 130 * random.below(3) : 0);
-      patch.routes.push_back(
-          {eight_channels(static_cast<StreamId>(random.below(kStreams))), output, channels, output, delay});
+      patch.routes.push_back({heard(static_cast<StreamId>(random.below(kStreams))), output, channels, output, delay});
       output += channels;
     }
     receiver.patch(patch.routes, patch.wanted);
@@ -97,6 +98,11 @@ class TwoLaneDevice final : media::ReceiverActions {
     LocalTime read_until = kNoon;
   };
 
+  media::Stream heard(StreamId id) const {
+    media::Stream stream = eight_channels(id);
+    stream.dialect = dialect_;
+    return stream;
+  }
   void deliver(platform::MediaTask& task, LocalTime at) const;
   bool play(const media::Block& block);
   bool is_reported(int output, StreamId stream, media::SampleTime stamp) const;
@@ -105,6 +111,7 @@ class TwoLaneDevice final : media::ReceiverActions {
   void leave(const media::Stream& /*stream*/) override {}
 
   std::uint64_t seed_;
+  std::optional<media::Dialect> dialect_;
   std::atomic<int> ticks_ = 0;
   std::array<Lane, 2> lanes_{Lane(*this), Lane(*this)};
   MediaEngine engine_{kLatency, lanes_[0], *this, media::Threads::two};

@@ -13,14 +13,15 @@ namespace {
 struct Night {
   bool stalls_one_at_a_time = false;
   bool with_delays = false;
-  Duration lead{};  ///< of each patch
+  Duration lead{};       ///< of each patch
+  Duration calm = 10ms;  ///< before the first stall
 };
 
 /// 400 ms of patches and stalls of up to 50 ms, and then time to report.
 void run(TwoLaneDevice& device, std::uint64_t seed, const Night& night) {
   constexpr std::size_t kControl = 2;
   Random random(seed);
-  LocalTime calm_until = kNoon + 10ms;
+  LocalTime calm_until = kNoon + night.calm;
   const auto is_over = [&] { return device.now() > kNoon + 400ms; };
   SeededScheduler scheduler(seed, [&](std::size_t loop) {
     const bool is_spared = is_over() || device.now() < calm_until || (night.stalls_one_at_a_time && loop == kControl);
@@ -54,6 +55,20 @@ TEST(SeededLanes, LoseNothingAndKeepEveryCueWhileEitherOneStalls) {
     for (const TwoLaneDevice::Patch& patch : device.patches) ASSERT_EQ(patch.stamp, patch.wanted);
     ASSERT_GT(device.takeovers(), 0u);
   }
+}
+
+int foreign_samples_lost(Duration calm) {
+  TwoLaneDevice device(1, media::Dialect{.payload_type = media::kAudioPayloadType, .clock_offset = 0});
+  run(device, 1, {.stalls_one_at_a_time = true, .lead = 2ms, .calm = calm});
+  const TwoLaneDevice::Verdict verdict = device.judge();
+  EXPECT_EQ(verdict.fault, "");
+  return verdict.silent;
+}
+
+TEST(SeededLanes, LoseNothingOfAForeignStreamWhileNeitherStalls) { EXPECT_EQ(foreign_samples_lost(1s), 0); }
+
+TEST(SeededLanes, DISABLED_LoseNothingOfAForeignStreamWhileEitherOneStalls) {
+  EXPECT_EQ(foreign_samples_lost(10ms), 0);
 }
 
 TEST(SeededLanes, PlayNothingWrongAndCountEveryGapWhileBothAndControlStall) {

@@ -1,0 +1,156 @@
+"""Where a rack plays, is silent or reports otherwise than a crew would expect, though the checker allows it."""
+
+import json
+import uuid
+
+import pytest
+from namespaces import open_hall
+from product import as_file, rehearse
+from sound import RATE
+from test_limits import night, records
+from test_successor_clients import StillOpen
+from test_takes import ACKNOWLEDGED, Studio, present_sample
+
+SHOW = """name = "Gig"
+switch = [{ name = "core" }, { name = "stage", uplink = "core" }]
+grandmaster = [{ name = "gm", switch = "core" }]
+controller = [{ name = "control", switch = "core" }]
+device = [{ name = "desk", kind = "console", switch = "core" }, { name = ["amp", "wedge"], kind = "amplifier", switch = "stage", outputs = 4 }]
+stream = [{ name = "mix", from = "desk" }]
+route = [{ stream = "mix", to = ["amp", "wedge"] }]
+"""
+PACKET_SAMPLES = 48
+NO_CONTROLLER = '{ at = "4s", do = "power-off", node = "control" }'
+RESTART = '{ at = "5s", for = "0.3s", do = "power-off", node = "amp" }'
+
+is_open = pytest.mark.xfail(reason="an open bug", strict=True, raises=StillOpen)
+
+
+def should(holds, seen):
+    if not holds:
+        raise StillOpen(seen)
+
+
+def played(run, from_s=0, output=0):
+    """The numbers of the packets."""
+    rows = [row for row in records(run, "amp", "played", from_s) if row[2] == str(output) and row[6] == "intact"]
+    return {stamp // PACKET_SAMPLES for row in rows for stamp in range(int(row[9]), int(row[9]) + int(row[8]), PACKET_SAMPLES)}
+
+
+def reported(run, from_s=0, output=0):
+    rows = [row for row in records(run, "amp", "gap", from_s) if row[2] == str(output)]
+    return {packet for row in rows for packet in range(int(row[4]), int(row[4]) + int(row[5]))}
+
+
+def holes_in(packets):
+    return max(packets) - min(packets) + 1 - len(packets)
+
+
+def packet_at(run, true_ns):
+    at, _, reading = records(run, "amp", "clock")[-1]
+    return (int(reading) - int(at) + true_ns) // 10**6
+
+
+def first_packet_with_show_time(run, from_s):
+    return packet_at(run, next(int(row[0]) for row in records(run, "amp", "status", from_s) if row[2] != "unlocked"))
+
+
+def show_log(folder, *events):
+    """Of a night whose controller is off from 2 s to 5 s."""
+    events = ", ".join(('{ at = "2s", for = "3s", do = "power-off", node = "control" }', *events))
+    run = rehearse(folder, SHOW, f'duration = "9s"\nevent = [{events}]', "--lockstep", "--seed", 1)
+    run.assert_holds("gaps")
+    entries = map(json.loads, (run.out / "disks" / "control.jsonl").read_text().splitlines())
+    return run, [entry for entry in entries if entry.get("device") == "amp"]
+
+
+@is_open
+def test_a_rack_on_an_old_disk_plays_no_route_that_was_removed(tmp_path):
+    run = night(tmp_path, SHOW, 8, '{ at = "3s", do = "remove-route", node = "amp", output = 1 }', NO_CONTROLLER,
+                RESTART.replace(" }", ', disk = "older" }'))
+    run.assert_holds("ack")
+    should(not played(run, 5.3), len(played(run, 5.3)))
+
+
+@is_open
+def test_a_first_nights_rack_that_has_heard_no_box_plays_on_when_a_neighbour_restarts(tmp_path):
+    cut_off = ('{ at = "0s", for = "3s", do = "power-off", node = "control" }', '{ at = "7.5s", do = "power-off", node = "control" }',
+               '{ at = "2.5s", for = "7s", do = "cut", node = "amp", traffic = "control" }')
+    assert not reported(night(tmp_path / "plain", SHOW, 12, *cut_off), 3)
+    run = night(tmp_path / "restart", SHOW, 12, *cut_off, '{ at = "8s", for = "0.3s", do = "power-off", node = "wedge" }')
+    should(not reported(run, 3), len(reported(run, 3)))
+
+
+@is_open
+def test_a_stream_plays_through_an_apply_that_moves_its_card_inputs(tmp_path):
+    as_file(SHOW.replace('from = "desk"', 'from = "desk", card_inputs = "3-4"'), tmp_path / "moved.toml")
+    run = night(tmp_path, SHOW, 6, '{ at = "4s", do = "apply-show", file = "moved.toml" }')
+    run.assert_holds("gaps")
+    should(holes_in(played(run)) == 0, holes_in(played(run)))
+
+
+def test_a_rack_that_hears_a_controller_plays_as_soon_as_it_has_show_time(tmp_path):
+    run = night(tmp_path, SHOW, 8, RESTART)
+    assert min(played(run, 5.3)) - first_packet_with_show_time(run, 5.3) < 10
+
+
+@is_open
+def test_a_rack_with_no_controller_plays_as_soon_as_it_has_show_time(tmp_path):
+    run = night(tmp_path, SHOW, 8, NO_CONTROLLER, RESTART)
+    wait = min(played(run, 5.3)) - first_packet_with_show_time(run, 5.3)
+    should(wait < 10, wait)
+
+
+@is_open
+def test_a_rack_with_no_controller_reports_all_its_wait(tmp_path):
+    run = night(tmp_path, SHOW, 8, NO_CONTROLLER, RESTART)
+    unreported = min(played(run, 5.3) | reported(run, 5.3)) - first_packet_with_show_time(run, 5.3)
+    should(unreported < 10, unreported)
+
+
+def test_a_route_that_begins_in_an_outage_reports_it_from_its_first_packets(tmp_path):
+    run = night(tmp_path, SHOW, 9, '{ at = "4.9s", for = "3s", do = "cut", node = "amp", traffic = "media" }', RESTART,
+                '{ at = "7s", do = "add-route", node = "amp", stream = "mix", output = 3 }')
+    assert min(reported(run, 5.3)) - first_packet_with_show_time(run, 5.3) < 10
+    assert min(reported(run, output=2)) - packet_at(run, 7 * 10**9) < 10
+
+
+@is_open
+def test_a_gap_just_before_a_power_cut_is_reported(tmp_path):
+    run = night(tmp_path, SHOW, 6, '{ at = "4.9s", do = "cut", node = "amp", traffic = "media" }', '{ at = "5.006s", do = "power-off", node = "amp" }')
+    latency = 4
+    unreported = packet_at(run, 5_006_000_000) - latency - max(reported(run))
+    should(unreported <= 1, unreported)
+
+
+@is_open
+def test_the_show_log_gets_every_gap_of_a_controllers_absence(tmp_path):
+    run, log = show_log(tmp_path, '{ at = "3s", for = "1.2s", do = "loss", node = "amp", traffic = "media", pattern = "x." }')
+    logged = sum(entry["packets"] for entry in log if entry["kind"] == "gap")
+    assert logged > 500
+    should(logged == len(reported(run)), (logged, len(reported(run))))
+
+
+@is_open
+def test_the_show_log_gets_a_cable_fault_from_before_a_racks_power_cut(tmp_path):
+    def has_the_fault(name, *more):
+        _, log = show_log(tmp_path / name, '{ at = "2.5s", for = "0.2s", do = "cut", link = "amp.red", carrier_down = true }', *more)
+        return any(entry["kind"] == "carrier" and not entry["up"] for entry in log)
+
+    assert has_the_fault("plain")
+    should(has_the_fault("cut", '{ at = "4s", for = "0.3s", do = "power-off", node = "amp" }'), "no entry")
+
+
+@is_open
+def test_the_reply_to_a_playback_command_names_a_sender_that_acted_late(tmp_path):
+    with open_hall(tmp_path) as hall:
+        studio = Studio(hall)
+        studio.change("playback", "play", "1s")
+        hall.ip("link set dev deck-1-red down", "link set dev deck-1-blue down")
+        stop = ("playback", "stop", "--wait", 1, "--id", uuid.uuid4().hex)
+        studio.recorder.await_that(lambda: studio.ask(*stop) and studio.state()["playback"] == "stopped")
+        due = studio.state()["from_sample"]
+        studio.recorder.await_that(lambda: present_sample() > due + RATE)
+        hall.ip("link set dev deck-1-red up", "link set dev deck-1-blue up")
+        reply = studio.recorder.await_that(lambda: (it := studio.ask(*stop)).returncode == ACKNOWLEDGED and it.stdout)
+        should(any(each["late"] for each in json.loads(reply).get("receivers", [])), reply)
