@@ -18,6 +18,18 @@ void keep_length(const std::vector<Thing>& before, std::vector<Thing>& after) {
   while (after.size() < before.size()) after.emplace_back(before[after.size()]).removed = true;
 }
 
+/// Where `next` has the controller of that `name`. `before` is the node at its last position, which is another one if
+/// the last version lacked it. A file that has lost its `was` gives it another uid, but the right name.
+std::optional<NodeId> home_in(const show::Show& next, const show::Node& before, const std::string& name) {
+  auto self = before.name == name ? std::ranges::find(next.nodes, before.uid, &show::Node::uid) : next.nodes.end();
+  if (self == next.nodes.end()) {
+    self = std::ranges::find_if(next.nodes, [&](const show::Node& it) {
+      return it.role == show::Role::controller && it.name == name && !it.removed;
+    });
+  }
+  return self == next.nodes.end() ? std::nullopt : std::optional(static_cast<NodeId>(self - next.nodes.begin()));
+}
+
 void serve_index(Service& service) {
   service.router.add(
       {"GET", "/api/v1", Role::stranger, [&service](const Call& call, std::string_view) {
@@ -74,10 +86,9 @@ void Service::follow(const control::StoredShow& stored) {
     return spdlog::error("the API cannot read version {} of the show: {}", stored.version, next.error().message);
   listed = without_removed(*next);
   version = stored.version;
-  const auto self = std::ranges::find(next->nodes, show.nodes[home_].uid, &show::Node::uid);
-  if (self != next->nodes.end()) {
-    home_ = static_cast<NodeId>(self - next->nodes.begin());
-    name_ = self->name;
+  if (const std::optional<NodeId> home = home_in(*next, show.nodes[home_], name_)) {
+    home_ = *home;
+    name_ = next->nodes[home_].name;
   }
   keep_length(show.nodes, next->nodes);
   keep_length(show.links, next->links);

@@ -108,6 +108,33 @@ def test_the_log_and_a_pending_mute_outlast_the_adding_of_a_second_controller(tm
         CONTENT.wait_for(lambda: all(it["muted"] for it in json.loads(await_success(d, "output", "list", "amp-2", "--json"))["outputs"]), 30)
 
 
+def test_a_standby_keeps_its_name_though_it_began_before_the_show_had_it(tmp_path):
+    write_noise(tmp_path / "music.wav")
+    show = as_file(SHOW, tmp_path / "show.toml")
+    index = deployed(tmp_path, show, MACHINES)
+    as_file(SHOW.replace("control-{1..2}", "control-1"), tmp_path / "out/a/etc/corvane/show.toml")
+    token = (tmp_path / "out/tokens").read_text().split()[2]
+    with open_hall(tmp_path, own_mounts=True) as hall:
+        _, b, _, d = machines = servers_in(hall, index)
+
+        def ask_standby(path):
+            answer = d.run("curl", "-q", "--noproxy", "*", "-skm", 5, "-H", f"Authorization: Bearer {token}", f"https://10.9.0.2:8480/api/v1/{path}")
+            return json.loads(answer.stdout or "{}")
+
+        standby, b.nodes = b.nodes, []
+        for server in machines:
+            server.install()
+        await_members(*machines[:3])
+        await_success(d, "output", "unmute", "amp-2")
+        b.power_off()
+        b.nodes = standby
+        b.install()
+        CONTENT.wait_for(lambda: ask_standby("health").get("show_version") == 1, 30)
+        await_success(d, "show", "apply", show)
+        CONTENT.wait_for(lambda: ask_standby("health").get("show_version", 0) > 1, 30)
+        assert CONTENT.wait_for(lambda: ask_standby("controller"), 30)["name"] == "control-2"
+
+
 def test_a_renamed_standby_is_heard_though_its_file_has_lost_the_was(servers, tmp_path):
     a, b, _, d = servers
     renamed = SHOW.replace('"control-{1..2}",', '"control-1", switch = "core" }, { name = "spare", was = "control-2",')
