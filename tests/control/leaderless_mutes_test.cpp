@@ -94,6 +94,18 @@ TEST_F(Leaderless, ARetryOfAMuteReachesARackThatHasRestarted) {
   EXPECT_TRUE(is_muted());
 }
 
+TEST_F(Leaderless, AnUnmuteDoesNotBringBackTheRestOfAMuteThatHasEnded) {
+  lose_the_store();
+  send(request(mute(1)));
+  model.node(0).reboot();
+  model.run_for(3s);
+  ASSERT_EQ(model.node(0).settings[1][Setting::mute], 0);
+  send(request(mute(1, 1)));
+  send(request(mute(0, 1)));
+  EXPECT_FALSE(is_muted());
+  EXPECT_EQ(model.node(0).settings[1][Setting::mute], 0);
+}
+
 TEST_F(Leaderless, AnUnmuteTakesBackWhatTheLeaderLeftUnsaved) {
   model.store().full = true;
   ask(mute(1));

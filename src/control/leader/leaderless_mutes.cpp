@@ -74,12 +74,18 @@ void LeaderlessMutes::add(const Plant::Device& device, Entry entry, const std::v
     }
   }
   for (Entry& each : entries) {
+    bool is_cut = false;
     for (std::size_t index = 0; index < unmuted.size(); ++index) {
       if (!unmuted[index] || !each.outputs[index]) continue;
       each.outputs[index] = false;
-      each.until = delivery.until;
-      each.copies = 0;
+      is_cut = true;
     }
+    if (!is_cut) continue;
+    each.copies = 0;
+    // An older receiver lifts a mute only if that comes again. But it may have ended long ago, so none may be left of
+    // it.
+    if (std::ranges::count(each.outputs, true) + std::ranges::count(each.unmuted, true) == 0)
+      each.until = delivery.until;
   }
 }
 
