@@ -33,7 +33,7 @@ class RecordingApi final : public control::ControllerApi {
   Backing show_backing() const override;
   std::vector<control::Stranger> strangers() const override { return desk_.strangers(); }
   std::vector<control::ListedDevice> devices() const override { return desk_.devices(); }
-  std::vector<control::ListedScene> scenes() const override { return desk_.scenes(); }
+  control::SceneSnapshot scene_snapshot() const override { return desk_.scene_snapshot(); }
   std::vector<control::ArmedChange> armed() const override { return desk_.armed(); }
   control::Discoveries discoveries() const override { return desk_.discoveries(); }
   std::vector<control::LogEntry> log(std::uint64_t after, std::size_t most) const override {

@@ -13,7 +13,7 @@ using patch_files::ShowThenPatch;
 /// What is copied on the controller's thread.
 struct Lists {
   std::vector<control::ListedDevice> devices;
-  std::vector<control::ListedScene> scenes;
+  control::SceneSnapshot scenes;
   control::Discoveries announced;
   std::optional<ShowTime> time;
   bool is_show_confirmed = false;
@@ -44,12 +44,12 @@ void with_plant(Service& service, const Call& call, bool needs_scenes, Work work
                                                why_none_can_confirm(desk)});
     if (lists->store_trouble.empty() && !desk.forks().empty())
       lists->store_trouble = "the show has forked; run `corvane show keep`, or ask for an unconfirmed file";
-    if (needs_scenes || !armed_scenes(lists->devices).empty()) lists->scenes = desk.scenes();
+    if (needs_scenes || !armed_scenes(lists->devices).empty()) lists->scenes = desk.scene_snapshot();
     return lists;
   };
   const auto go_on = [&service, call, work, use](const std::shared_ptr<Lists>& lists) {
     const auto work_on = [lists, work](const show::Show& running) {
-      LivePlant plant{running, patch_files::snapshot_of(lists->devices, std::move(lists->scenes)),
+      LivePlant plant{running, patch_files::snapshot_of(lists->devices, lists->scenes.list()),
                       std::move(lists->announced), lists->time, lists->is_show_confirmed};
       plant.heard = std::move(lists->heard);
       plant.store_trouble = lists->store_trouble;

@@ -10,9 +10,12 @@ namespace corvane::api {
 namespace {
 
 using control::ControllerApi;
+using Scenes = std::vector<control::ListedScene>;
 using Devices = std::vector<control::ListedDevice>;
 
 constexpr std::uint64_t kLongestLogPage = 10'000;
+/// Scenes with more routes than this are listed in the background, so that no mute waits for them.
+constexpr std::size_t kFewRoutes = 2000;
 
 Devices devices_of(ControllerApi& desk) { return desk.devices(); }
 
@@ -160,35 +163,52 @@ void get_routes(Service& service, const Call& call) {
   service.ask_about_show(call, devices_of, answer, call.text("receiver").empty() && call.text("stream").empty());
 }
 
+std::pair<control::SceneSnapshot, Unheard> scenes_of(ControllerApi& desk) {
+  return {desk.scene_snapshot(), Unheard(desk)};
+}
+
+/// Calls `work` with the scenes, on another thread if they are large, and then `use` with its result.
+template <class Work, class Use>
+void with_scenes(Service& service, const Call& call, const control::SceneSnapshot& scenes, Work work, Use use) {
+  if (scenes.routes <= kFewRoutes) return use(work(scenes.list()));
+  service.in_background(
+      call, [scenes, work](const show::Show&) { return work(scenes.list()); }, std::move(use));
+}
+
+Json summaries_of(const Scenes& scenes) {
+  Json views = Json::array();
+  for (const control::ListedScene& scene : scenes) {
+    views.push_back({{"name", scene.name},
+                     {"receivers", scene.receivers.size()},
+                     {"routes", std::ranges::count(scene.routes, control::Verb::add, &control::Edit::verb)}});
+  }
+  return views;
+}
+
 void get_scenes(Service& service, const Call& call) {
-  service.ask_leader(
-      call, [](ControllerApi& desk) { return std::pair(desk.scenes(), Unheard(desk)); },
-      [call](const auto& snapshot) {
-        const auto& [scenes, unheard] = snapshot;
-        Json views = Json::array();
-        for (const control::ListedScene& scene : scenes) {
-          views.push_back({{"name", scene.name},
-                           {"receivers", scene.receivers.size()},
-                           {"routes", std::ranges::count(scene.routes, control::Verb::add, &control::Edit::verb)}});
-        }
-        unheard.answer(call, {{"scenes", std::move(views)}}, scenes.empty());
-      });
+  service.ask_leader(call, scenes_of, [&service, call](const auto& known) {
+    with_scenes(service, call, known.first, summaries_of, [call, unheard = known.second](const Json& views) {
+      unheard.answer(call, {{"scenes", views}}, views.empty());
+    });
+  });
 }
 
 void get_scene(Service& service, const Call& call) {
   const bool old_will_do = call.text("unconfirmed") == "true";
-  service.ask_about_show(
-      call, [](ControllerApi& desk) { return std::pair(desk.scenes(), Unheard(desk)); },
-      [call, old_will_do](const auto& snapshot) {
-        const auto& [scenes, unheard] = snapshot;
-        const auto found = std::ranges::find(scenes, call.text("name"), &control::ListedScene::name);
-        if (found == scenes.end() && unheard.refuse(call)) return;
-        if (found == scenes.end())
-          return call.refuse(404, fmt::format("there is no scene named \"{:.64}\"", call.text("name")));
-        if (found->unheard.empty() || old_will_do) return call.answer(view_of(*found));
-        call.refuse(503, found->unheard + " has not been heard, and the store may have lost its part of the scene");
-      },
-      old_will_do);
+  const auto find = [name = call.text("name")](Scenes scenes) {
+    const auto found = std::ranges::find(scenes, name, &control::ListedScene::name);
+    return found == scenes.end() ? std::nullopt : std::optional(std::move(*found));
+  };
+  const auto go_on = [&service, call, old_will_do, find](const auto& known) {
+    const auto answer = [call, old_will_do, unheard = known.second](const std::optional<control::ListedScene>& found) {
+      if (!found && unheard.refuse(call)) return;
+      if (!found) return call.refuse(404, fmt::format("there is no scene named \"{:.64}\"", call.text("name")));
+      if (found->unheard.empty() || old_will_do) return call.answer(view_of(*found));
+      call.refuse(503, found->unheard + " has not been heard, and the store may have lost its part of the scene");
+    };
+    with_scenes(service, call, known.first, find, answer);
+  };
+  service.ask_about_show(call, scenes_of, go_on, old_will_do);
 }
 
 void get_armed(Service& service, const Call& call) {

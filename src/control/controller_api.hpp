@@ -91,6 +91,13 @@ struct ListedScene {
   std::vector<std::size_t> without_delay{};  ///< those of `routes` that name none, and list the one their outputs have
 };
 
+/// The scenes as they were at one moment. It is much quicker to take than to list.
+struct SceneSnapshot {
+  std::size_t routes = 0;  ///< roughly how many list() goes through
+  /// May be called on any thread.
+  std::function<std::vector<ListedScene>()> list = [] { return std::vector<ListedScene>{}; };
+};
+
 /// A patch or a recall that waits for the time that the crew gave.
 struct ArmedChange {
   std::string id;
@@ -236,7 +243,8 @@ class ControllerApi {
 
   /// Every device, in the show's order. These lists are empty unless this controller leads.
   virtual std::vector<ListedDevice> devices() const = 0;
-  virtual std::vector<ListedScene> scenes() const = 0;
+  virtual SceneSnapshot scene_snapshot() const = 0;
+  std::vector<ListedScene> scenes() const { return scene_snapshot().list(); }
   virtual std::vector<ArmedChange> armed() const = 0;  ///< in order of time
 
   /// What others announce by SAP.

@@ -71,6 +71,8 @@ def test_keep_ends_a_real_fork_and_takes_no_route_without_consent(tmp_path, choi
         eventually(lambda: ("wedge-1", 1, "click") in playing(plant), 60)
         eventually(lambda: [len(fork["boxes"]) for fork in api.get("/show/forks")["forks"]] == [6], 60)
 
+        assert b"run `corvane show keep`" in api.send("GET", "/backup").body
+
         def exported():
             return [(route["stream"], route["to"]) for route in tomllib.loads(api.get("/show/forks")["forks"][0]["text"])["route"]]
 

@@ -372,8 +372,8 @@ std::vector<ListedDevice> Controller::devices() const {
   return term_ ? list_devices(term_->receivers(), outlet_, now_()) : std::vector<ListedDevice>{};
 }
 
-std::vector<ListedScene> Controller::scenes() const {
-  return term_ ? list_scenes(term_->receivers()) : std::vector<ListedScene>{};
+SceneSnapshot Controller::scene_snapshot() const {
+  return term_ ? snapshot_scenes(term_->receivers()) : SceneSnapshot{};
 }
 
 std::vector<ArmedChange> Controller::armed() const {

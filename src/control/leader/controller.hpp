@@ -75,7 +75,7 @@ class Controller final : public ControllerApi {
   std::vector<Fork> forks() const override;
   std::vector<Trouble> troubles() const override;
   std::vector<ListedDevice> devices() const override;
-  std::vector<ListedScene> scenes() const override;
+  SceneSnapshot scene_snapshot() const override;
   std::vector<ArmedChange> armed() const override;
   Discoveries discoveries() const override { return directory_.list(now_()); }
   std::vector<LogEntry> log(std::uint64_t after, std::size_t most) const override;

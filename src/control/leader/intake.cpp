@@ -57,13 +57,27 @@ bool has_queued_share(const Mirror& mirror, const std::string& scene) {
   });
 }
 
-/// Whether a restore's scenes could be refused. Each route has been checked, but not against its backup source.
-bool has_doubtful_scenes(const Table& table, const proto::Op::Patch& patch) {
-  const auto has_backup = [](const auto& it) {
-    return std::ranges::any_of(it.routes().routes(), &proto::Route::backup);
-  };
-  return table.has_rows(Table::Kind::kCue) || std::cmp_greater(patch.scenes_size(), Table::kMostShares) ||
-         std::ranges::any_of(patch.scenes(), has_backup);
+/// A copy that, if `op` is a restore, has only the scenes for which it could be refused. Their routes have been
+/// checked.
+proto::Op with_doubtful_scenes(const Table& table, const proto::Op& op) {
+  if (!op.patch().restores() || std::cmp_greater(op.patch().scenes_size(), Table::kMostShares)) return op;
+  proto::Op copy = without_scenes(op);
+  const std::vector<const proto::Cue*> cues = table.cues();
+  for (const proto::Op::Save& scene : op.patch().scenes()) {
+    if (std::ranges::count(cues, scene.scene(), &proto::Cue::scene) > 0) *copy.mutable_patch()->add_scenes() = scene;
+  }
+  return copy;
+}
+
+/// Gives a scene's `route` the backup source that `asked` names. The plant has both streams.
+Checked<> give_backup(proto::Route& route, const proto::Route& asked, const Plant& plant) {
+  const Feed feed{{static_cast<media::OutputId>(route.output()), static_cast<std::uint16_t>(route.count())}};
+  const auto channel =
+      fit_backup(feed, plant.find(route.stream())->source, plant.find(asked.stream())->source, asked.channel());
+  if (!channel) return reject(Refusal::invalid, "{}", channel.error().message);
+  route.set_backup(asked.stream());
+  route.set_backup_channel(asked.channel());
+  return {};
 }
 
 proto::Op erasure_of(const std::string& scene) {
@@ -252,8 +266,8 @@ Checked<Parts> Intake::shares_of(const SaveScene& save, std::size_t most_edits) 
     if (save.routes) share.mutable_routes();
     for (proto::Route* last = nullptr; const proto::Edit& edit : op.patch().edits()) {
       if (edit.verb() == proto::Edit::BACKUP && last) {
-        last->set_backup(edit.route().stream());
-        last->set_backup_channel(edit.route().channel());
+        if (const Checked<> given = give_backup(*last, edit.route(), show_.plant); !given)
+          return tl::unexpected(given.error());
       } else {
         *(last = share.mutable_routes()->add_routes()) = edit.route();
       }
@@ -394,7 +408,7 @@ Checked<> Intake::vet(const Parts& parts, LocalTime now) const {
     if (part.has_save() && !outlook.has_rows(Table::Kind::kCue) &&
         (outlook.share_count() < Table::kMostShares || outlook.share(part.save().scene())))
       continue;
-    proto::Op op = has_doubtful_scenes(outlook, part.patch()) ? part : without_scenes(part);
+    proto::Op op = with_doubtful_scenes(outlook, part);
     if (time) op.set_accepted(media::sample_at(*time).n);
     Table draft = outlook.draft();
     foresee(draft, op);

@@ -230,12 +230,56 @@ ListedDevice list_device(const Receivers& receivers, const Mirror& mirror, Local
   return listed;
 }
 
+/// What a list of scenes needs of one receiver.
+struct SceneHolder {
+  std::string name;
+  std::function<Table()> outlook;
+  std::optional<std::set<std::string>> settled;  ///< see settled_scenes()
+};
+
+/// The scenes of which the receiver can have no share that the store has lost. No value if that is true of all.
 /// A save goes to every receiver that has not been heard, and so settles its share whatever it had.
-bool may_have_other_share(const Receivers& receivers, const Mirror& mirror, const std::string& scene) {
-  return receivers.may_have_more(mirror) && !has_entry(mirror, [&](const Mailbox::Entry& it) {
-           return (it.op.save().scene() == scene || it.op.erase() == scene || it.op.patch().restores()) &&
-                  !(it.inherited && mirror.is_in_doubt());
-         });
+std::optional<std::set<std::string>> settled_scenes(const Receivers& receivers, const Mirror& mirror) {
+  if (!receivers.may_have_more(mirror)) return std::nullopt;
+  std::set<std::string> scenes;
+  for (const auto& [number, entry] : mirror.mailbox().entries()) {
+    if (entry.inherited && mirror.is_in_doubt()) continue;
+    if (entry.op.patch().restores()) return std::nullopt;
+    scenes.insert(entry.op.has_save() ? entry.op.save().scene() : entry.op.erase());
+  }
+  return scenes;
+}
+
+void list_shares(const Table& table, const std::string& receiver, std::map<std::string, ListedScene>& by_name) {
+  for (const proto::Share* share : table.shares()) {
+    ListedScene& scene = by_name.try_emplace(share->scene(), ListedScene{share->scene()}).first->second;
+    scene.receivers.push_back(receiver);
+    for (const media::Route& route : table.routes(outputs_of(table, *share))) {
+      scene.routes.push_back({Verb::add, receiver, route.output, table.source(stream_key(route.stream))->name,
+                              route.first_channel, route.channels, route.delay_samples});
+      if (route.stream.dialect) scene.routes.back().foreign = route.stream;
+      const auto is_its_own = [&](const proto::Route& it) { return it.output() == route.output && it.has_delay(); };
+      if (std::ranges::none_of(share->routes(), is_its_own)) scene.without_delay.push_back(scene.routes.size() - 1);
+      const Source* backup = backup_of(table, route);
+      if (!backup) continue;
+      scene.routes.push_back(
+          {Verb::backup, receiver, route.output, backup->name, route.backup->first_channel, route.channels});
+      if (backup->stream.dialect) scene.routes.back().foreign = backup->stream;
+    }
+  }
+}
+
+std::vector<ListedScene> list_scenes(const std::vector<SceneHolder>& holders) {
+  std::map<std::string, ListedScene> by_name;
+  for (const SceneHolder& holder : holders) list_shares(holder.outlook(), holder.name, by_name);
+  std::vector<ListedScene> listed;
+  for (auto& each : by_name) {
+    ListedScene& scene = listed.emplace_back(std::move(each.second));
+    const auto unheard = std::ranges::find_if(
+        holders, [&](const SceneHolder& it) { return it.settled && !it.settled->contains(scene.name); });
+    if (unheard != holders.end()) scene.unheard = unheard->name;
+  }
+  return listed;
 }
 
 }  // namespace
@@ -263,37 +307,17 @@ std::vector<ListedDevice> list_devices(const Receivers& receivers, const Outlet&
   return listed;
 }
 
-std::vector<ListedScene> list_scenes(const Receivers& receivers) {
-  const std::vector<const Mirror*> mirrors = present(receivers);
-  std::map<std::string, ListedScene> by_name;
-  for (const Mirror* mirror : mirrors) {
-    const Table& table = mirror->outlook();
-    const std::string& receiver = mirror->device().name;
-    for (const proto::Share* share : table.shares()) {
-      ListedScene& scene = by_name.try_emplace(share->scene(), ListedScene{share->scene()}).first->second;
-      scene.receivers.push_back(receiver);
-      for (const media::Route& route : table.routes(outputs_of(table, *share))) {
-        scene.routes.push_back({Verb::add, receiver, route.output, table.source(stream_key(route.stream))->name,
-                                route.first_channel, route.channels, route.delay_samples});
-        if (route.stream.dialect) scene.routes.back().foreign = route.stream;
-        const auto is_its_own = [&](const proto::Route& it) { return it.output() == route.output && it.has_delay(); };
-        if (std::ranges::none_of(share->routes(), is_its_own)) scene.without_delay.push_back(scene.routes.size() - 1);
-        const Source* backup = backup_of(table, route);
-        if (!backup) continue;
-        scene.routes.push_back(
-            {Verb::backup, receiver, route.output, backup->name, route.backup->first_channel, route.channels});
-        if (backup->stream.dialect) scene.routes.back().foreign = backup->stream;
-      }
+SceneSnapshot snapshot_scenes(const Receivers& receivers) {
+  const auto holders = std::make_shared<std::vector<SceneHolder>>();
+  std::size_t routes = 0;
+  for (const Mirror* mirror : present(receivers)) {
+    holders->push_back({mirror->device().name, mirror->deferred_outlook(), settled_scenes(receivers, *mirror)});
+    for (const proto::Share* share : mirror->table().shares()) routes += share->routes_size();
+    for (const auto& [number, entry] : mirror->mailbox().entries()) {
+      for (const proto::Op::Save& scene : entry.op.patch().scenes()) routes += scene.routes().routes_size();
     }
   }
-  std::vector<ListedScene> listed;
-  for (auto& each : by_name) {
-    ListedScene& scene = listed.emplace_back(std::move(each.second));
-    const auto unheard = std::ranges::find_if(
-        mirrors, [&](const Mirror* it) { return may_have_other_share(receivers, *it, scene.name); });
-    if (unheard != mirrors.end()) scene.unheard = (*unheard)->device().name;
-  }
-  return listed;
+  return {routes, [holders] { return list_scenes(*holders); }};
 }
 
 std::vector<ArmedChange> list_armed(const Receivers& receivers, const RequestLog& log, LocalTime now) {

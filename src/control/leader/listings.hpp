@@ -9,7 +9,7 @@
 namespace corvane::control {
 
 std::vector<ListedDevice> list_devices(const Receivers& receivers, const Outlet& outlet, LocalTime now);
-std::vector<ListedScene> list_scenes(const Receivers& receivers);
+SceneSnapshot snapshot_scenes(const Receivers& receivers);
 std::vector<ArmedChange> list_armed(const Receivers& receivers, const RequestLog& log, LocalTime now);
 
 }  // namespace corvane::control

@@ -116,6 +116,20 @@ const Table& Mirror::outlook(bool needs_scenes) const {
   return *outlook_;
 }
 
+std::function<Table()> Mirror::deferred_outlook() const {
+  std::vector<proto::Op> ops;
+  if (std::ranges::any_of(mailbox_.entries(), [](const auto& it) { return it.second.op.patch().restores(); })) {
+    for (const auto& [number, entry] : mailbox_.entries()) ops.push_back(entry.op);
+  }
+  const Table& known = ops.empty() ? outlook() : table_;
+  return [table = known.draft(), ops = std::move(ops)] {
+    Table draft = table.draft();
+    if (!ops.empty()) fire_imminent_cues(draft);
+    for (const proto::Op& op : ops) extend(draft, op);
+    return draft;
+  };
+}
+
 std::optional<Table> Mirror::routes_at(std::optional<ShowTime> time) const {
   if (!time || !outlook_of_routes().has_rows(Table::Kind::kCue)) return std::nullopt;
   const media::SampleTime sample = media::sample_at(*time);

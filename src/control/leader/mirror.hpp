@@ -52,7 +52,9 @@ class Mirror {
   const Table& outlook() const { return outlook(true); }
   /// The same, but it may lack the shares too.
   const Table& outlook_of_routes() const { return outlook(false); }
-  /// The same, with just those armed changes fired whose time has come. Empty if outlook() will do.
+  /// Gives a copy of the present outlook() later, on any thread. A restore that is queued is run only then.
+  std::function<Table()> deferred_outlook() const;
+  /// The outlook, with just those armed changes fired whose time has come. Empty if outlook() will do.
   std::optional<Table> routes_at(std::optional<ShowTime> time) const;
 
   /// The streams that it takes from the network now, and all that it has been admitted to.
