@@ -4,10 +4,11 @@
 
 **Found by.** An independent test of the clients and connectors.
 
-**Cause.** The condition was tested only when the edit was armed.
+**Cause.** The condition is tested only when the edit is armed.
 
-**Fix.** A change of the routes disarms such an edit, which ends `superseded`. Its receipt is marked in a field that older builds have, since they would refuse a new one. An edit is also refused if another is about to switch.
+**Fix.** None: it is open. We tried having a rack disarm such an edit, as `superseded`, at any change of its routes ([the patch](../../experiments/conditional-cues/code.patch)).
+That [played the wrong sound](bug-superseded-cue-played-all-the-same.md) and was undone. This bug is milder: the edit switches as one with no condition would, and the lists are true.
 
-**Cost.** A rack of an older build tests the condition only when it arms the edit. In a request for several receivers, the others still switch.
+A fix needs two more things. The switcher's forecast must drop the same cues as the table, and none that it has already patched. And the racks of one request must decide together, though a cue fires with no controller.
 
-**Test.** `AtTheDesk.AnArmedEditForAVersionSwitchesOnlyIfTheRoutesAreStillTheSame`.
+**Test.** `tests/bugs/armed-edit-ignores-its-if-version`, which is expected to fail.

@@ -11,3 +11,6 @@
 **Cost.** An output can come back on a backup that it had left. A revert ends that.
 
 **Test.** `OneTable.ARecalledStereoRouteIsWhollyOnItsBackupIfOneSideHasStayedThere`.
+
+An independent test met that cost: a recall of the same patch undoes a revert of one side. It stays so. The recall makes one route of both sides, and the manual promises that the other side stays on its backup through a recall.
+`OneTable.ARevertOutlastsARecallOnlyIfItWasOfTheWholeRoute` pins that.

@@ -310,6 +310,22 @@ TEST_F(OneTable, OnlyChangedRowsAreReportedEvenAfterARestart) {
   EXPECT_EQ(attach(second), 0);
 }
 
+TEST_F(OneTable, ARevertOutlastsARecallOnlyIfItWasOfTheWholeRoute) {
+  run(edit(proto::Edit::BACKUP, {0, 2}, 1));
+  run(save("act"));
+  const Feeds on_first = feeds();
+  fail_over(table, table.routes(table.outputs()));
+  const Feeds on_backup = feeds();
+  for (const Span reverted : {Span{0, 1}, Span{0, 2}}) {
+    run(edit(proto::Edit::REVERT, reverted, 0));
+    EXPECT_NE(feeds(), on_backup);
+    proto::Op recall = request();
+    recall.set_recall("act");
+    run(recall);
+    EXPECT_EQ(feeds(), reverted.count == 2 ? on_first : on_backup);
+  }
+}
+
 TEST_F(OneTable, ARecalledStereoRouteIsWhollyOnItsBackupIfOneSideHasStayedThere) {
   run(edit(proto::Edit::BACKUP, {0, 2}, 1));
   run(save("act"));

@@ -275,6 +275,16 @@ TEST(ABackupSource, OutlastsAnotherPatchAndIsRevertedOnItsSample) {
   EXPECT_EQ(amplifier.play(200ms), "a10 b90.25 a99.75");
 }
 
+TEST(ABackupSource, DISABLED_PlaysOnThroughARevertToASourceThatStillLacksAnInput) {
+  Amplifier amplifier;
+  amplifier.run_until(12500us);
+  amplifier.said[0].missing_channels = 1;
+  amplifier.run_until(80ms);
+  amplifier.route.backup->is_selected = false;
+  amplifier.receiver().patch({&amplifier.route, 1}, kStart + media::samples_in(100ms));
+  EXPECT_EQ(amplifier.play(200ms), "a34 b166");
+}
+
 TEST(ABackupSource, GivesAFirstSourceThatHasNeverComeTwoSecondsToStart) {
   for (const auto& [start, heard] : {std::pair(1900ms, "b1900 a300"), std::pair(2100ms, "b2200")}) {
     Amplifier amplifier;

@@ -7,7 +7,6 @@
 
 #include "control/stored.hpp"
 #include "control/table/backup_edit.hpp"
-#include "control/table/conditions.hpp"
 #include "control/table/converted.hpp"
 #include "control/table/edit.hpp"
 #include "control/table/settings.hpp"
@@ -145,7 +144,6 @@ std::vector<bool> settle(Table& table, const Before& before, const std::vector<b
   std::vector<bool> changed = differences(before.outputs, outputs);
   if (std::ranges::count(changed, true) == 0) return changed;
   table.edit_head().set_routes_version(table.head().version());
-  drop_conditional_cues(table);
   supersede_pending(table, [&](const Receipt& it) {
     return it.withdraws() == 0 && lists_any(it, changed) &&
            (!before.is_version ||
@@ -204,7 +202,7 @@ Edits edits_of(const Table& table, const proto::Op& op) {
 }
 
 Result<> change(Table& table, const proto::Op& op, Receipt& receipt) {
-  if (has_changed_since(table, op)) {
+  if (op.has_if_version() && table.head().routes_version() > op.if_version()) {
     receipt.set_refusal(static_cast<std::uint32_t>(Refusal::changed));
     return fail("the routes of {} have changed since; check the patch, and edit again", table.show().name());
   }
@@ -237,7 +235,6 @@ Result<> change(Table& table, const proto::Op& op, Receipt& receipt) {
   table.put(cue);
   receipt.set_at(op.at());
   receipt.set_revocable(op.scheduled());
-  note_condition(op, receipt);
   list_outputs(receipt, result.set);
   return {};
 }
