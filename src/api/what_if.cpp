@@ -50,18 +50,32 @@ Json view_of(const show::Show& show, const alarms::Forecast& forecast) {
   return view;
 }
 
-void get_what_if(Service& service, const Call& call) {
-  const std::vector<std::string> words = words_of(call.text("event"));
-  if (const control::Leadership now = service.leadership(); !now.leading) return service.send_to_leader(call, now);
+/// The last survey lacks what has been armed since, so the cues are taken from `latest`.
+void answer(Service& service, const Call& call, const std::vector<std::string>& words,
+            const std::vector<control::ListedDevice>& latest) {
+  alarms::Survey survey = service.lookout.survey();
+  for (const control::ListedDevice& device : latest) {
+    if (device.cues.empty()) continue;
+    const auto known = std::ranges::find(survey.devices, device.node, &control::ListedDevice::node);
+    if (known != survey.devices.end()) known->cues.insert(known->cues.end(), device.cues.begin(), device.cues.end());
+  }
   const alarms::Monitor& monitor = service.lookout.monitor();
-  Result<alarms::Forecast> forecast = alarms::what_if(words, service.show, monitor, service.lookout.survey());
-  if (!forecast) throw BadRequest{forecast.error().message};
+  Result<alarms::Forecast> forecast = alarms::what_if(words, service.show, monitor, survey);
+  if (!forecast) return call.refuse(400, forecast.error().message);
   if (monitor.assessment().verdict == alarms::Verdict::unknown)
     return call.refuse(503, "the controller has not heard enough of the plant to say; try again");
   const std::map<std::string, bool> members = service.etcd_members();
   const auto answering = std::ranges::count_if(members, [](const auto& it) { return it.second; });
   if (const auto note = note_on_etcd(*forecast, members.size(), answering)) forecast->notes.push_back(*note);
   call.answer(view_of(service.show, *forecast));
+}
+
+void get_what_if(Service& service, const Call& call) {
+  const std::vector<std::string> words = words_of(call.text("event"));
+  if (const control::Leadership now = service.leadership(); !now.leading) return service.send_to_leader(call, now);
+  service.ask_leader(
+      call, [](control::ControllerApi& desk) { return desk.devices(); },
+      [&service, call, words](const auto& latest) { answer(service, call, words, latest); });
 }
 
 }  // namespace

@@ -10,9 +10,9 @@ from test_what_if import CUT, alarms, named
 
 @pytest.mark.rig
 def test_what_if_considers_a_change_that_is_armed(plant, api):
+    eventually(lambda: named(plant, "power-off", "node=box").get("silent") == ["array"])
     assert api.patch(add("keys", "wedge"), at="2027-01-15T08:30:00Z", wait_ms=0).status == 202
     eventually(lambda: [change["armed"] for change in api.get("/armed")["changes"]] == [["wedge"]])
-    eventually(lambda: named(plant, "power-off", "node=box").get("silent") == ["array"])
     said = ask(plant, "what-if", "power-off", "node=guest")
     assert "might go silent" in said and "after an armed change, the sender stops" in said, said
 
