@@ -36,3 +36,17 @@ The same trials, with `f7a7247f` alternating three times with `ba2a9b69`.
 | A small amplifier, playing | 4.0, 3.9, 4.1% | 3.2, 4.0, 3.7% |
 
 No run had a gap or a wrong sample. Sending the 64 took more in every pair, by 3 to 12 points, which is not traced. The small amplifier's extra share did not show again.
+
+## With neighbours' notices, missing inputs and whole meters
+
+The same trials, with `f7a7247f` alternating three times with `6ffae2d2`.
+
+| Trial | Before | After |
+|---|---|---|
+| Sending 100 streams | 58.2, 76.8, 61.8% | 62.7, 67.6, 70.0% |
+| Sending 64 that are heard | 38.8, 39.6, 44.9% | **49.4**, 39.2, 39.6% |
+| Receiving those 64 | 31.8, 40.9, 38.5% | **43.7**, 40.8, 36.2% |
+| Their gaps | 62, 0, 0 | **213**, 0, 0 |
+| A small amplifier, playing | 4.5, 4.1, 4.1% | **5.1**, 4.3, 3.8% |
+
+No sample was wrong. Every median lies within the old range. The gaps of the first pair are not traced.

@@ -18,3 +18,6 @@ Those all broke `align`, by 21 to 60 µs at first, and seven are the same nights
 **Cost.** Twice the Delay_Reqs on such a segment, and so it is not done for over 64 clocks. Those still lose the lock, as they do to a second backup or in a stock election.
 
 **Test.** `ATakeoverOnASegment.CostsNoLockSinceTheBackupHasBeenMeasured`.
+
+**What it broke.** An independent test found that a backup whose stamps were bad until a second before now takes 2.01 to 2.07 s to take over: 6 seeds of 30, against none before.
+Probably its followers' links stay noisy, where they used to start afresh. The fix is kept, as the old bug cost the lock at every such takeover. `recovered-backup-takes-over-late` shows it.
