@@ -3,6 +3,7 @@
 #include "api/plant_views.hpp"
 #include "api/service.hpp"
 #include "api/views.hpp"
+#include "control/stands_by.hpp"
 #include "media/cadence.hpp"
 #include "show/names.hpp"
 
@@ -58,7 +59,8 @@ void answer_without_store(const Call& call, const std::string& trouble) {
 
 void get_alarms(Service& service, const Call& call) {
   if (const control::Leadership now = service.leadership(); !now.leading) {
-    if (now.trouble.empty() || service.knows_a_leader()) return service.send_to_leader(call, now);
+    if (now.trouble.empty() || now.trouble == control::kStandsBy || service.knows_a_leader())
+      return service.send_to_leader(call, now);
     return answer_without_store(call, now.trouble);
   }
   const Json health = health_of(service);

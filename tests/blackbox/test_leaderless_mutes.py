@@ -127,6 +127,23 @@ def test_the_crew_is_told_of_each_member_of_etcd_that_goes(tmp_path):
         eventually(lambda: "No controller is known to lead" in plant.rig.ask("alarm", "list", "--wait", 0).stdout)
 
 
+def test_both_of_the_consoles_mutes_are_saved_when_etcds_quorum_returns(tmp_path):
+    with two_controllers(tmp_path) as plant, chromium() as page:
+        page.open(plant.leader().address.geturl())
+        page.shows("#verdict", "Protected")
+        page.go("outputs")
+        plant.lose_quorum()
+        page.shows("#news", "Nothing but mutes")
+        for receiver in "array", "wedge-1":
+            page.type("[aria-label='Find receivers']", receiver)
+            page.press("Mute these")
+            page.press("Mute now")
+            page.shows("#news", receiver)
+            page.shows("#news", "but is not saved")
+        plant.etcd.cut.clear()
+        eventually(lambda: [entry["who"] for entry in plant.leader().get("/log")["entries"]].count("console") == 2)
+
+
 def test_the_console_mutes_and_takes_that_back_without_etcds_quorum(tmp_path):
     with two_controllers(tmp_path, "--out", tmp_path / "out", "--listen", "array") as plant, chromium() as page:
         page.open(plant.leader().address.geturl())

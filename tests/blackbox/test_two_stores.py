@@ -21,6 +21,12 @@ def test_a_rack_that_hears_the_standby_first_obeys_the_leader_and_then_its_succe
     laptop = plant.guest.start(CORVANE, "controller", "control", *options)
     laptop.await_that(lambda: "A second controller is running" in plant.ask("alarm", "list").stdout)
 
+    def standby_sends_the_crew_away():
+        done = plant.guest.run(CORVANE, "alarm", "list", "--controller", API, "--wait", 0)
+        return done.returncode != 0 and "another controller leads" in done.stderr
+
+    laptop.await_that(standby_sends_the_crew_away)
+
     plant.amp.interrupt()
     keep_rack_from_leader("on")
     plant.start_amp()

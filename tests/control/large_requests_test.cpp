@@ -137,5 +137,17 @@ TEST_F(LargeRequests, ASnapshotOfTheScenesLeavesMostOfTheWorkForLaterAndKeepsIts
   }
 }
 
+// tests/bugs/an-edit-of-the-show-holds-up-a-mute
+TEST_F(LargeRequests, DISABLED_ScenesMakeNoTurnOfAnApplyMuchLonger) {
+  const auto work_of_an_apply = [&](int delay) {
+    const Blob file = model.edited_file([&](Plant& plant) { plant.devices[0].delay_samples = delay; });
+    return longest_turn_of(request(ApplyShow{file}));
+  };
+  ask_until_read(restore_of(10, true), 2s);
+  const std::uint64_t with_few = work_of_an_apply(48);
+  ask_until_read(restore_of(100, true), 4s);
+  EXPECT_LT(work_of_an_apply(96), with_few * 2);
+}
+
 }  // namespace
 }  // namespace corvane::control::test

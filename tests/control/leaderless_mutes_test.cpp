@@ -83,6 +83,53 @@ TEST_F(Leaderless, AnUnmuteThatHasActedDoesNotActAgainAtTheNextLeader) {
   model.run_for(5s);
 }
 
+TEST_F(Leaderless, AnUnmuteThatHasActedDoesNotLiftALaterMuteThatReachesTheNextLeaderFirst) {
+  for (const Duration between : {0s, 1s}) {
+    lose_the_store();
+    const Request unmute = request(mute(0));
+    const Request later = request(mute(1));
+    send(request(mute(1)));
+    send(unmute);
+    send(later);
+    model.controller().reboot();
+    model.on_tick = [&] { ASSERT_TRUE(is_muted()); };
+    model.run_for(5s);
+    const Reply muted = ask(later, between);
+    EXPECT_EQ(ask(unmute).outcome, Outcome::superseded);
+    EXPECT_EQ(outcome_after(5s, muted), Outcome::acknowledged);
+    model.on_tick = [] {};
+    EXPECT_EQ(ask(mute(0), 5s).outcome, Outcome::acknowledged);
+    EXPECT_FALSE(is_muted());
+  }
+}
+
+TEST_F(Leaderless, AMuteReachesARackThatHasMissedItsNewName) {
+  model.node(0).cut = {true, true};
+  ask(ApplyShow{model.edited_file([](Plant& plant) { plant.devices[0].name = "side"; })}, 2s);
+  lose_the_store();
+  model.node(0).cut = {};
+  send(request(Patch{.settings = {{"side", 0, {}, Setting::mute, 1}}}));
+  EXPECT_TRUE(is_muted());
+}
+
+// tests/bugs/leaderless-mute-misses-a-removed-rack
+TEST_F(Leaderless, DISABLED_AMuteOfAllReachesARackThatHasMissedItsRemoval) {
+  model.node(0).cut = {true, true};
+  model.run_for(5s);
+  const Blob file = model.edited_file([](Plant& plant) {
+    plant.devices[0].removed = true;
+    plant.devices[0].outputs = 0;
+    plant.devices[0].feeds.clear();
+  });
+  ASSERT_EQ(ask(ApplyShow{.file = file, .may_remove = {"*"}, .switched_off = {rack(0)}}, 2s).outcome,
+            Outcome::acknowledged);
+  lose_the_store();
+  model.node(0).cut = {};
+  desk().mute_without_leader(request(Patch{.settings = {{"*", 0, {}, Setting::mute, 1}}}));
+  model.run_for(500ms);
+  EXPECT_TRUE(playing(0).empty() || is_muted());
+}
+
 TEST_F(Leaderless, ARetryOfAMuteReachesARackThatHasRestarted) {
   lose_the_store();
   const Request waiting = request(mute(1));

@@ -5,13 +5,13 @@
 #include "control/leader/listings.hpp"
 #include "control/leader/term.hpp"
 #include "control/show/file_places.hpp"
+#include "control/stands_by.hpp"
 #include "control/stored.hpp"
 
 namespace corvane::control {
 namespace {
 
 constexpr char kIdKey[] = "store";
-constexpr char kStandsBy[] = "another controller leads this plant from another store; stop one of the two";
 
 }  // namespace
 
@@ -161,7 +161,7 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::I
   }
   if (!term_) {
     if (const auto* status = delivery.message ? std::get_if<Status>(&*delivery.message) : nullptr)
-      leaderless_mutes_.hear(delivery.from, *status, now_());
+      leaderless_mutes_.hear(delivery.from, *status, *stored_, now_());
     return true;
   }
   if (!term_->receivers().mirrors().contains(delivery.from)) return false;

@@ -89,12 +89,14 @@ void LeaderlessMutes::add(const Plant::Device& device, Entry entry, const std::v
   }
 }
 
-void LeaderlessMutes::hear(Uid receiver, const Status& status, LocalTime now) {
+void LeaderlessMutes::hear(Uid receiver, const Status& status, const StoredShow& show, LocalTime now) {
   const auto found = deliveries_.find(receiver);
   if (found == deliveries_.end() || status.echo.life != asked_.life) return;
   Delivery& delivery = found->second;
   if (delivery.answers == kCopies || now >= delivery.until) return;
   ++delivery.answers;
+  // A receiver checks the names because this controller's may be old. If it has missed a version, its own may be.
+  const bool is_behind = status.show.uid == show.uid && status.show.version > 0 && status.show.version < show.version;
   proto::EarlyMutes early;
   early.set_device(status.device);
   early.set_status(status.sequence);
@@ -108,7 +110,7 @@ void LeaderlessMutes::hear(Uid receiver, const Status& status, LocalTime now) {
     mute.set_digest(entry.digest);
     *mute.mutable_outputs() = ranges_of(entry.outputs);
     *mute.mutable_leaderless_unmuted() = ranges_of(entry.unmuted);
-    mute.mutable_leaderless_names()->Add(entry.names.begin(), entry.names.end());
+    for (const std::string& name : entry.names) mute.add_leaderless_names(is_behind ? "*" : name);
   }
   if (!early.mutes().empty()) sender_.send(receiver, early);
 }

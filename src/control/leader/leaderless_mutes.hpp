@@ -20,7 +20,7 @@ class LeaderlessMutes {
   /// Returns how many receivers the request names. Zero unless it only mutes and unmutes, and all its edits fit.
   std::size_t submit(const Request& request, std::optional<ShowVersion> up_to, LocalTime now);
 
-  void hear(Uid receiver, const Status& status, LocalTime now);
+  void hear(Uid receiver, const Status& status, const StoredShow& show, LocalTime now);
   LocalTime run(LocalTime now);
   void clear();
 

@@ -59,6 +59,8 @@ void OutputDriver::hear(const proto::EarlyMutes& early, const Status& status, co
       status.sequence - early.status() > kOldestStatus)
     return;
   const std::string& name = table.show().name();
+  const auto is_fresh = [this](RequestKey request) { return first_heard(request) == LocalTime::never(); };
+  const bool are_later = std::ranges::all_of(early.unmuted_by(), is_fresh);
   for (const proto::EarlyMutes::Mute& mute : early.mutes()) {
     const std::vector<bool> outputs = outputs_in(mute.outputs());
     const auto is_own = [&](const std::string& pattern) { return name.empty() || matches(pattern, name); };
@@ -72,9 +74,14 @@ void OutputDriver::hear(const proto::EarlyMutes& early, const Status& status, co
       mark(displays, table.show().first_display(), table.show().displays());
       take_away(known.outputs, displays);
       if (!name.empty()) known.outputs.resize(table.outputs().size());
-      for (auto& [request, other] : early_mutes_) take_away(other.outputs, outputs_in(mute.leaderless_unmuted()));
+      for (auto& [request, other] : early_mutes_) {
+        take_away(other.outputs, outputs_in(mute.leaderless_unmuted()));
+        if (&other == &known) continue;
+        for (const proto::OutputRange& range : mute.outputs()) mark(other.muted_since, range.first(), range.count());
+      }
       continue;
     }
+    if (known.is_held && !are_later) continue;
     // What has run meanwhile came before a mute that is still in the mailbox.
     known = {.outputs = known.is_held ? outputs : known.outputs, .heard = known.heard};
     // A later unmute only ever takes outputs away, so the messages may come in any order.
@@ -83,8 +90,6 @@ void OutputDriver::hear(const proto::EarlyMutes& early, const Status& status, co
       if (!outputs[index]) known.outputs[index] = false;
     }
   }
-  const auto is_fresh = [this](RequestKey request) { return first_heard(request) == LocalTime::never(); };
-  const bool are_later = std::ranges::all_of(early.unmuted_by(), is_fresh);
   for (auto& [request, mute] : early_mutes_) {
     if (mute.is_held && are_later) take_away(mute.outputs, outputs_in(early.unmuted()));
   }
@@ -141,6 +146,12 @@ bool OutputDriver::is_overtaken(const proto::Op& op, LocalTime accepted) const {
   }
   for (const auto& [request, mute] : early_mutes_) {
     if (mute.is_held && !is_before(mute, op, accepted)) take_away(unmuted, mute.outputs);
+  }
+  // It has acted with no leader, and a later mute has been saved before it.
+  if (const auto own = early_mutes_.find({op.request(), op.digest()}); own != early_mutes_.end()) {
+    std::vector<bool> rest = unmuted;
+    take_away(rest, own->second.muted_since);
+    if (rest != unmuted) return true;
   }
   return !unmuted.empty() && std::ranges::count(unmuted, true) == 0;
 }

@@ -78,6 +78,7 @@ class OutputDriver {
     std::vector<bool> unmuted{};            ///< by requests that have run since it was last named
     LocalTime lapses = LocalTime::never();  ///< on those outputs
     LocalTime heard = LocalTime::never();   ///< first; the next turn fills it in
+    std::vector<bool> muted_since{};        ///< by controllers that did not lead
   };
 
   /// An output to which a cue gives both a new source and a lower level has that level from the cue's arming.

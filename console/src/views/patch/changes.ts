@@ -120,8 +120,10 @@ const open: Open[] = [];
 
 const isApply = ({ path }: Change) => /^\/(show|sheet|restore|labels|streams\/.*)$/.test(path);
 const mayTouchAny = (change: Change) => change.path.startsWith("/scenes/") || isApply(change);
+const isLeaderlessMute = ({ isLeaderless, label }: Change) => isLeaderless && label.startsWith("Mute");
 
 function orderMatters(one: Change, other: Change) {
+  if ([one, other].every(isLeaderlessMute)) return false;
   if (one.queue || other.queue) return one.queue === other.queue;
   if (one.touches && other.touches) return one.touches.some((it) => other.touches?.some((its) => overlap(it, its)));
   return [one, other].every((change) => change.touches || mayTouchAny(change));
