@@ -19,10 +19,11 @@ void give_retries_their_settings(std::deque<Request>& requests) {
   for (Request& request : requests) {
     if (request.reply.order == 0) continue;
     auto& known = earlier[request.head.request];
+    request.retried_settings = known;
     known.insert(request.settings.begin(), request.settings.end());
     if (!request.is_retry()) continue;
     request.settings.insert(known.begin(), known.end());
-    request.retried_settings = request.settings;
+    for (auto& [receiver, settings] : request.retried_settings) settings = request.settings.at(receiver);
     if (!request.settled.empty())
       std::erase_if(request.settings, [&](const auto& it) { return !request.settled.contains(it.first); });
   }

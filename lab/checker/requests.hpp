@@ -26,7 +26,7 @@ struct Request {
   evidence::VersionId version = 0;  ///< of the show, if it is an apply that made one
   std::map<NodeId, std::vector<evidence::Edited>> edits;
   std::map<NodeId, std::vector<evidence::Adjusted>> settings;
-  /// Of a retry: also for the receivers that its outcome leaves out, one of which may yet have taken it.
+  /// Of a retry: for the receivers of its earlier tries. One that its outcome leaves out may yet have taken it.
   std::map<NodeId, std::vector<evidence::Adjusted>> retried_settings;
   bool keeps_delays = false;
   std::set<NodeId> switched_off;         ///< empty if `asked` says so of all

@@ -70,9 +70,10 @@ bool is_another_night(const CheckContext& context, NodeId receiver, const Spell&
   const StreamId backup = next.feed.backup->stream;
   if (!controllers_of(context.show).empty() || !is_from_disk || next.life == 0 || media::is_foreign(backup))
     return false;
-  const Span since = between(end_of(context.history.node(receiver).lives[next.life - 1]) - kKeeping, next.started);
-  return std::ranges::any_of(context.history.node(context.show.streams[backup].sender).lives,
-                             [&](Span life) { return contains(since, start_of(life).ns); });
+  const auto& lives = context.history.node(receiver).lives;
+  const Span off = between(end_of(lives[next.life - 1]) - kKeeping, start_of(lives[next.life]) + kStartUp);
+  return std::ranges::any_of(context.history.node(context.show.streams[backup].sender).off(),
+                             [&](Span it) { return intersects(it, off) && end_of(it) < next.started; });
 }
 
 std::string fault_in(const CheckContext& context, const Rack& rack, const Spell& last, const Spell& next) {

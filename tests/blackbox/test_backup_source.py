@@ -5,7 +5,7 @@ import json
 import numpy as np
 import pytest
 from browser import Keys, chromium
-from forgery import Forgery
+from forgery import SECOND, Forgery, stamp_at
 from live import RIG, eventually, running
 from pace import at_real_limits
 from patching import Api
@@ -169,6 +169,21 @@ def test_the_checker_allows_a_failover_to_end_only_with_no_controller_and_both_e
     run.assert_holds("play")
     forged = Forgery(run, tmp_path)
     restart_on_the_first_source(forged)
+    assert "left its backup source" in json.dumps(forged.check().report["violations"])
+
+
+def test_nor_may_it_end_when_the_spare_desk_restarts_long_after_the_rack(tmp_path):
+    write_mixes(tmp_path)
+    night = """
+    duration = "14s"
+    event = [{ at = "4s", for = "1s", do = "power-off", node = "desk-a" }, { at = "6s", for = "1s", do = "power-off", node = "array-2" },
+             { at = "10s", for = "1s", do = "power-off", node = "desk-b" }]
+    """
+    run = rehearse(tmp_path, SHOW.replace("controller =", "#"), night, "--sim")
+    run.assert_holds("play")
+    forged = Forgery(run, tmp_path)
+    for record in ("stopped", 0), ("other-source", 1, 0, 0), ("started", 0, 2, 0, 0, 0):
+        forged.add("array-2", 13 * SECOND, *record, *[stamp_at(forged.manifest, 13)] * (record[0] != "other-source"))
     assert "left its backup source" in json.dumps(forged.check().report["violations"])
 
 

@@ -2,8 +2,10 @@
 
 import pytest
 from forgery import SECOND
-from test_check_requests import SHOW, add, night
-from test_check_steps import UNASKED, assert_caught, receiver_of_another_night
+from test_check_edges import EMPTY, answer_at, last_word, number_of
+from test_check_requests import SHOW, SWAPPED, add, first_name_of, id_at, night, off, rename_request
+from test_check_restores import crew
+from test_check_steps import UNASKED, WIDER, assert_caught, receiver_of_another_night
 from test_check_versions import APPLY, WITH_GUEST
 from test_swarm import assert_all_hold
 
@@ -27,8 +29,9 @@ def test_an_applys_removal_may_reach_the_networks_in_turn_but_must_reach_both(tm
     assert_caught(forged, "its removal could not reach both networks")
 
 
-def test_a_version_may_not_give_way_to_a_patch_that_was_made_before_its_apply(tmp_path):
-    asked = [add(4, "mix"), APPLY % (6, "less")]
+@pytest.mark.parametrize("when", ["", ', in = "1.9s"'], ids=["at once", "for a time just before it"])
+def test_a_version_may_not_give_way_to_a_patch_that_was_made_before_its_apply(tmp_path, when):
+    asked = [add(4, "mix", when), APPLY % (6, "less")]
     forged, other = night(tmp_path / "asked", *asked, less=ONLY_WEDGE), night(tmp_path / "played", asked[0])
     words = ("table-step", "runs")
     forged.records("amp")[:] = [r for r in forged.records("amp") if r[1] in words] + [r for r in other.records("amp") if r[1] not in words]
@@ -42,6 +45,47 @@ def test_an_output_that_a_request_leaves_its_own_delay_may_not_take_another(tmp_
     late = SHOW.replace("outputs = 2", "outputs = 2, delay_samples = 100")
     asked, played = [add(6, "click"), APPLY % (6, "late")], [add(6, "click", ", delay_samples = 7"), APPLY % (6, "late")]
     assert_caught(receiver_of_another_night(tmp_path, asked, played, [(6, 6)], late=late), "click had not begun")
+
+
+def leave_out_amp(forged, asked_at):
+    left_out = [id(each) for each in last_word(forged, asked_at)[1:] if each[2] == number_of(forged, "amp")]
+    forged.records("control")[:] = [each for each in forged.records("control") if id(each) not in left_out]
+
+
+@pytest.mark.parametrize("patch", [add(5.2, "click"), add(4, "click", ', in = "1h"').replace("output = 1", "output = 2")],
+                         ids=["another output is patched", "that output has a distant cue"])
+def test_an_apply_must_wait_for_the_route_that_it_adds_though(tmp_path, patch):
+    forged = night(tmp_path, crew(3, "cut", ', for = "7s", link = "amp.blue", traffic = "audio"'), patch, APPLY % (5, "wider"), wider=WIDER)
+    leave_out_amp(forged, 5)
+    answer_at(forged, 5, 6)
+    assert_caught(forged, "dj could not reach it on both networks")
+
+
+@pytest.mark.parametrize("first, between", [("wedge", []), ("*", [crew(6, "set-outputs", ', node = "amp", gain_db = 0')])],
+                         ids=["that its first try did not name", "a second time"])
+def test_a_retry_whose_outcome_leaves_out_a_rack_may_not_set_the_gain_of_one(tmp_path, first, between):
+    tries = [crew(at, "set-outputs", f', role = "amplifier", node = "{node}", gain_db = -20') for at, node in ((4, first), (11, "*"))]
+    forged = night(tmp_path, *tries, *between, off(8, 0.1, "control", EMPTY))
+    leave_out_amp(forged, 11)
+    rename_request(forged, id_at(forged, 11), id_at(forged, 4))
+    assert_caught(forged, "amp output 1: was at -20 dB")
+
+
+def test_a_box_that_only_says_that_it_has_a_new_uid_may_not_go_back_to_its_file(tmp_path):
+    asked = [add(3, "click"), APPLY % (6, "wider")]
+    forged = receiver_of_another_night(tmp_path, asked, [*asked, add(8, "mix")], [(3, 3), (6, 6)], wider=WIDER)
+    forged.remove("amp", forged.find("amp", "table-step", 6))
+    for runs in forged.find("amp", "runs", 6):
+        runs[3] += 1
+    assert_caught(forged, "amp output 1 (mix): ran a route that nobody asked for")
+
+
+def test_a_second_store_does_not_bring_back_the_names_of_a_file_that_was_founded_before_a_rename(tmp_path):
+    forged = night(tmp_path, APPLY % (4, "swapped"), add(9, "click"), swapped=SWAPPED)
+    forged.add("conductor", 0, "separate-stores")
+    forged.check().assert_holds("play", "ack")
+    forged.find("control", "named")[0][3] = first_name_of(forged, 1)
+    assert_caught(forged, UNASKED)
 
 
 @pytest.mark.parametrize(
