@@ -124,13 +124,16 @@ Result<Exit> apply(Arguments& arguments) {
 }
 
 /// Only the plant's machines have the copies that `corvane deploy` made.
-std::string with_wavs_beside_it(std::string text) {
+std::string with_wavs_beside_it(std::string text, const std::filesystem::path& folder) {
   constexpr std::string_view kKey = "\nwav = \"";
   const std::string deployed = fmt::format("{}{}/", kKey, show::kDeployedFolder);
   for (std::size_t at = text.find(deployed); at != text.npos; at = text.find(deployed, at)) {
     at += kKey.size();
-    if (std::error_code unknown; !std::filesystem::exists(text.substr(at, text.find('"', at) - at), unknown))
-      text.erase(at, deployed.size() - kKey.size());
+    const std::string copy = text.substr(at, text.find('"', at) - at);
+    const std::string name = copy.substr(deployed.size() - kKey.size());
+    const std::string original = show::undeployed_name(name);
+    if (std::error_code unknown; !std::filesystem::exists(copy, unknown))
+      text.replace(at, copy.size(), std::filesystem::exists(folder / original, unknown) ? original : name);
   }
   return text;
 }
@@ -139,7 +142,7 @@ std::string with_wavs_beside_it(std::string text) {
 Result<> set_aside(Arguments& arguments, const std::string& text) {
   const auto path = arguments.export_to / fmt::format("set-aside-{:08x}.toml", show::uid_from(text, 0));
   if (!arguments.exported.insert(path).second) return {};
-  if (!(std::ofstream(path) << with_wavs_beside_it(text)).flush())
+  if (!(std::ofstream(path) << with_wavs_beside_it(text, arguments.export_to)).flush())
     return fail("cannot write {}; give another folder with --export-to", path.string());
   fmt::print(arguments.client.wants_json() ? stderr : stdout, "The show that this gives up is exported to {}\n",
              path.string());

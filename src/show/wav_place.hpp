@@ -16,4 +16,12 @@ inline std::filesystem::path deployed_name(const std::filesystem::path& wav_name
   return name;
 }
 
+/// Undoes deployed_name(), unless the show has a folder "wavs" of its own.
+inline std::filesystem::path undeployed_name(const std::filesystem::path& name) {
+  if (!name.string().starts_with("wavs/")) return name;
+  std::filesystem::path original = name.string().starts_with("wavs/_up/") ? "" : "/";
+  for (const std::filesystem::path& part : name.lexically_relative("wavs")) original /= part == "_up" ? ".." : part;
+  return original;
+}
+
 }  // namespace corvane::show

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "show/load.hpp"
+#include "show/wav_place.hpp"
 
 namespace corvane::show {
 namespace {
@@ -32,6 +33,11 @@ TEST(ASentShow, KeepsTwoFilesOfOneNameApart) {
 TEST(ASentShow, TakesAFileOfTheSameNameFromAnotherFolderForAChange) {
   const Show running = sent_to({}, with_files("click.wav", "friday/song.wav"));
   EXPECT_EQ(sent_to(running, with_files("click.wav", "saturday/song.wav")).streams[1].wav, "saturday/song.wav");
+}
+
+TEST(DeployedWav, HasANameFromWhichTheShowsOwnFollows) {
+  for (const char* name : {"mix.wav", "audio/mix.wav", "../../audio/mix.wav", "/media/mix.wav"})
+    EXPECT_EQ(undeployed_name(deployed_name(name)), name);
 }
 
 }  // namespace
