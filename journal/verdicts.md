@@ -13,21 +13,21 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | KB6 | open in part | An alarm if both copies are empty: [table-is-lost-without-a-word](bugs/bug-table-is-lost-without-a-word.md), [no-copy-survives](no-copy-survives.md) |
 | KB7 | mended | [files-and-programs](files-and-programs.md) |
 | KB8 | mended | [failover-is-forgotten-with-no-controller](bugs/bug-failover-is-forgotten-with-no-controller.md) |
-| KB9 | open in part | Only takes: [take-is-lost-without-a-word](bugs/bug-take-is-lost-without-a-word.md) |
+| KB9 | open in part | Takes and the show log are mended: [take-is-lost-without-a-word](bugs/bug-take-is-lost-without-a-word.md), [show-log-is-not-synced](bugs/bug-show-log-is-not-synced.md) |
 | KB10 | open in part | Mended on one store. The 200 while `pending` stays: [nmos-restart-forgets-what-clients-were-told](bugs/bug-nmos-restart-forgets-what-clients-were-told.md) |
 | KB11 | mended | [heat-hides-a-turning-delay](bugs/bug-heat-hides-a-turning-delay.md) |
 | KB12 | mended | [heat-hides-a-turning-delay](bugs/bug-heat-hides-a-turning-delay.md) |
-| KB13 | open in part | The rest is argued, and no fix was built: [island-with-every-device-of-its-file](bugs/bug-island-with-every-device-of-its-file.md), [look-alikes](look-alikes.md) |
+| KB13 | open in part | A fix that costs only a lock is known, and was not built: [island-with-every-device-of-its-file](bugs/bug-island-with-every-device-of-its-file.md), [look-alikes](look-alikes.md), [test-review-9](test-review-9.md) |
 | KB14 | open in part | A further fix kept a healthy load-in from locking, and was undone: [declaration-came-back-from-an-older-disk](bugs/bug-declaration-came-back-from-an-older-disk.md), [copy-voted-among-many-voters](bugs/bug-copy-voted-among-many-voters.md) |
 | KB15 | mended | [files-and-programs](files-and-programs.md) |
-| KB16 | open in part | As KB3 for an empty disk. An old one: [receiver-limits](receiver-limits.md) |
+| KB16 | open in part | As KB3 for an empty disk. An old one has an expected failure: [receiver-limits](receiver-limits.md) |
 | KB17 | mended | [files-and-programs](files-and-programs.md) |
 | KB18 | mended | [apply-was-acknowledged-at-a-removed-rack](bugs/bug-apply-was-acknowledged-at-a-removed-rack.md), [starting-rack-sounded-a-swaps-old-route](bugs/bug-starting-rack-sounded-a-swaps-old-route.md) |
 | KB19 | open in part | A receiver that heard the move marks it: [foreign-move-has-no-mark](bugs/bug-foreign-move-has-no-mark.md) |
 | KB20 | open in part | Mended unless every device that knows has restarted: [missed-latency-echoes-for-ever](bugs/bug-missed-latency-echoes-for-ever.md) |
 | KB21 | open | Argued again, and no fix was built: [look-alikes](look-alikes.md) |
 | KB22 | open | A common course without a quorum did not help: [look-alikes](look-alikes.md) |
-| KB23 | open | Two attempts failed: [look-alikes](look-alikes.md) |
+| KB23 | open | Two attempts. One fails, and the other costs most locks, so it is [not impossible](test-review-9.md): [look-alikes](look-alikes.md) |
 | KB24 | mended | [fileless-boxes-voted-for-the-wrong-show](bugs/bug-fileless-boxes-voted-for-the-wrong-show.md) |
 | KB25 | open in part | [command-with-an-id-sends-no-ticket](bugs/bug-command-with-an-id-sends-no-ticket.md), [late-scene-request-ran-at-a-new-rack](bugs/bug-late-scene-request-ran-at-a-new-rack.md), [no-copy-survives](no-copy-survives.md) |
 | KB26 | open | The argument that no fix is possible [does not hold](test-review-7.md), and none was tried: [no-copy-survives](no-copy-survives.md) |
@@ -36,7 +36,7 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | KB29 | open in part | [overwritten-wav-keeps-its-length](bugs/bug-overwritten-wav-keeps-its-length.md) |
 | KB30 | mended | [stall-selects-a-recorders-backup](bugs/bug-stall-selects-a-recorders-backup.md) |
 | KB31 | open | Stated limits. What was run broke no promise, and nothing was changed: [security-limits-tried](security-limits-tried.md) |
-| KB32 | open | The argument [holds in part](test-review-7.md): [receiver-limits](receiver-limits.md) |
+| KB32 | open | Each has an expected failure for part of it, and no fix was built: [receiver-limits](receiver-limits.md) |
 | KB33 | not reproduced | Their tests of `c984229` pass unchanged: [no-copy-survives](no-copy-survives.md) |
 | KB34 | mended | [retry-was-refused-at-a-removed-rack](bugs/bug-retry-was-refused-at-a-removed-rack.md) |
 | KB35 | open in part | Mended where the keepers or another store have the first try: [retry-after-a-lost-store-changed-its-outcome](bugs/bug-retry-after-a-lost-store-changed-its-outcome.md) |
@@ -44,7 +44,8 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | KB37 | mended | [waits](waits.md) |
 | KB38 | mended | [waits](waits.md) |
 | KB39 | open in part | Mended for up to 10 devices of up to 16 routes: `test_last_gaps.py` |
-| KB40 | open | The argument [holds in part](test-review-7.md): [receiver-limits](receiver-limits.md) |
+| KB40 | open | Each has an expected failure for part of it, and no fix was built: [receiver-limits](receiver-limits.md) |
+| KB41 | open | The stalls were not reproduced on five nodes. 600 were not run: [receiver-limits](receiver-limits.md) |
 | KB42 | mended | [fresh-nights](fresh-nights.md); `power_up_test.cpp` |
 | KB43 | open in part | The early recall is mended: [fresh-nights](fresh-nights.md). The other listing is not traced |
 | KB44 | open in part | [lone-controller-listed-its-file](bugs/bug-lone-controller-listed-its-file.md). The routes under old names were not tried again |
@@ -64,20 +65,20 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | KB58 | mended | [deploy-leaves-etcd-open](bugs/bug-deploy-leaves-etcd-open.md) |
 | KB59 | mended | [a-node-with-no-key-obeyed-anybody](bugs/bug-a-node-with-no-key-obeyed-anybody.md) |
 | KB60 | mended | [deploy-sends-tokens-in-the-clear](bugs/bug-deploy-sends-tokens-in-the-clear.md) |
-| KB61 | open | Stated limits. What was run broke no promise, and nothing was changed: [security-limits-tried](security-limits-tried.md) |
+| KB61 | open | No fix was tried. That they break no promise [is not shown](test-review-9.md): [security-limits-tried](security-limits-tried.md) |
 | KB62 | mended | [a-forged-osc-packet-muted-the-show](bugs/bug-a-forged-osc-packet-muted-the-show.md) |
 | KB63 | mended | [a-node-with-no-key-obeyed-anybody](bugs/bug-a-node-with-no-key-obeyed-anybody.md) |
 | KB64 | mended | [tokens-could-be-guessed-and-not-revoked](bugs/bug-tokens-could-be-guessed-and-not-revoked.md) |
 | KB65 | open in part | Mended for a retirement that the file records: [security-limits-tried](security-limits-tried.md) |
-| KB66 | open | Stated limits. What was run broke no promise, and nothing was changed: [security-limits-tried](security-limits-tried.md) |
-| KB67 | open | Stated limits. What was run broke no promise, and nothing was changed: [security-limits-tried](security-limits-tried.md) |
+| KB66 | open | No fix was tried. That they break no promise [is not shown](test-review-9.md): [security-limits-tried](security-limits-tried.md) |
+| KB67 | open | No fix was tried. That they break no promise [is not shown](test-review-9.md): [security-limits-tried](security-limits-tried.md) |
 | KB68 | mended | [local-users-trusted-each-other](bugs/bug-local-users-trusted-each-other.md) |
-| KB69 | open | Stated limits. What was run broke no promise, and nothing was changed: [security-limits-tried](security-limits-tried.md) |
+| KB69 | open | No fix was tried. That they break no promise [is not shown](test-review-9.md): [security-limits-tried](security-limits-tried.md) |
 | KB70 | open in part | Mended for versions that leave the rack alone: [label-kept-a-starting-rack-silent](bugs/bug-label-kept-a-starting-rack-silent.md) |
 | KB71 | open in part | [fresh-nights](fresh-nights.md). The seeds that still fail are expected failures |
 | KB72 | not reproduced | Its four seeds pass |
 | KB73 | open in part | One cause: [packet-in-flight-cost-the-wait-of-675-ms](bugs/bug-packet-in-flight-cost-the-wait-of-675-ms.md) |
-| KB74 | open | The argument [holds in part](test-review-7.md): [receiver-limits](receiver-limits.md) |
+| KB74 | open | Each has an expected failure for part of it, and no fix was built: [receiver-limits](receiver-limits.md) |
 | KB75 | no fix is possible | The safe answer is given: [look-alikes](look-alikes.md), [checked](test-review-7.md) |
 | KB76 | open | The argument [holds in part](test-review-7.md): [look-alikes](look-alikes.md) |
 | KB77 | no fix is possible | The safe answer is given: [look-alikes](look-alikes.md), [checked](test-review-7.md) |
@@ -86,12 +87,13 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | KB80 | not reproduced | With a controller in reach: [security-limits-tried](security-limits-tried.md) |
 | KB81 | open in part | Mended behind transparent switches, for 64 clocks and one backup: [takeover-on-a-segment-cost-the-lock](bugs/bug-takeover-on-a-segment-cost-the-lock.md) |
 | KB82 | open | Argued again, and no fix was built: [look-alikes](look-alikes.md) |
-| KB83 | open | The argument [holds in part](test-review-7.md): [receiver-limits](receiver-limits.md) |
+| KB83 | open | Each has an expected failure for part of it, and no fix was built: [receiver-limits](receiver-limits.md) |
 | KB84 | not reproduced | A new node is refused. One that is in service starts, on purpose: `test_a_link_that_longer_headers_would_overfill_…` |
 | KB85 | no fix is possible | The safe answer is given, though it might take less than 3.2 s: [receiver-limits](receiver-limits.md), [checked](test-review-7.md) |
-| KB86 | open | The argument that no fix is possible [does not hold](test-review-7.md), and none was tried: [receiver-limits](receiver-limits.md) |
+| KB86 | open | Each has an expected failure for part of it, and no fix was built: [receiver-limits](receiver-limits.md) |
 | KB87 | open | Not tried. The manual says that such devices must be upgraded together |
-| KB88 | open in part | [a-restore-holds-up-a-mute](bugs/bug-a-restore-holds-up-a-mute.md) |
+| KB88 | open in part | Mended but for an edit of the show: [a-restore-holds-up-a-mute](bugs/bug-a-restore-holds-up-a-mute.md) |
+| KB89 | open | Each has an expected failure for part of it, and no fix was built: [receiver-limits](receiver-limits.md) |
 | KB90 | open | Fewer Delay_Reqs lost the lock. The grid was not tried: [delay-reqs-and-the-cameras-grid](bugs/bug-delay-reqs-and-the-cameras-grid.md) |
 | KB92 | not reproduced | All seven seeds pass |
 | KB93 | mended | [alarm-test-lost-the-pages-poll](bugs/bug-alarm-test-lost-the-pages-poll.md) |
@@ -111,7 +113,7 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | KB107 | open in part | [slow-syncs-broke-lockstep](bugs/bug-slow-syncs-broke-lockstep.md). `make realtime` was not run |
 | KB108 | mended | [test-review-8](test-review-8.md) |
 | KB109 to KB116 | open | They need speed work |
-| KB41, KB89, KB91 | open | No time |
+| KB91 | open | No time |
 | `a-large-plants-backup-cannot-be-restored` | mended | [large-backup-was-refused](bugs/bug-large-backup-was-refused.md) |
 | `a-viewers-exports-starve-an-apply` | mended | [exports-starve-an-apply](bugs/bug-exports-starve-an-apply.md) |
 | `abandoned-changes-lock-out-the-mute` | mended | [abandoned-changes-lock-out-the-mute](bugs/bug-abandoned-changes-lock-out-the-mute.md) |
@@ -324,23 +326,48 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | `deploy-again-brings-back-a-forgotten-key` | mended | [an-earlier-key-file-undid-a-change](bugs/bug-an-earlier-key-file-undid-a-change.md) |
 | `overlay-restart-loses-every-vote` | mended | [an-overlay-restart-lost-every-vote](bugs/bug-an-overlay-restart-lost-every-vote.md) |
 | `what-if-ignores-etcds-quorum` | open in part | It gains a note, and the verdict stays `protected`: [a-lost-member-of-etcd-went-unseen](bugs/bug-a-lost-member-of-etcd-went-unseen.md) |
+| `superseded-cue-plays-all-the-same` | mended | By undoing the fix that made it: [superseded-cue-played-all-the-same](bugs/bug-superseded-cue-played-all-the-same.md) |
+| `armed-edit-ignores-its-if-version` | open | Its fix was undone: [armed-edit-ignores-its-if-version](bugs/bug-armed-edit-ignores-its-if-version.md) |
+| `recall-undoes-a-revert` | open | Made by a fix, and kept on purpose: [stereo-route-was-half-on-its-backup](bugs/bug-stereo-route-was-half-on-its-backup.md) |
+| `revert-to-a-missing-input-cuts-the-sound` | open | No time: [backup-ignores-a-missing-input](bugs/bug-backup-ignores-a-missing-input.md) |
+| `nmos-narrower-stream-still-leaves-the-old` | open | No time: [nmos-narrower-stream-leaves-the-old-one-sounding](bugs/bug-nmos-narrower-stream-leaves-the-old-one-sounding.md) |
+| `recovered-backup-takes-over-late` | open | Made by the fix of KB81. No fix was tried: [takeover-on-a-segment-cost-the-lock](bugs/bug-takeover-on-a-segment-cost-the-lock.md) |
+| `accept-cable-signal-kills-a-program` | open | Only the advice is corrected: [no-controller-no-accept-cable](bugs/bug-no-controller-no-accept-cable.md) |
+| `returning-rack-plays-its-old-source` | open | No time: [returning-rack-plays-its-old-source](bugs/bug-returning-rack-plays-its-old-source.md) |
+| `added-standby-takes-itself-for-the-desk` | mended | [an-added-standby-took-itself-for-the-desk](bugs/bug-an-added-standby-took-itself-for-the-desk.md) |
+| `standbys-alarm-list-says-nobody-leads` | mended | [a-standby-said-that-nobody-leads](bugs/bug-a-standby-said-that-nobody-leads.md) |
+| `leaderless-mute-misses-a-rack-that-missed-an-apply` | open in part | Made by a fix. Mended for a rename, and not for a removal: [a-leaderless-mute-missed-a-renamed-rack](bugs/bug-a-leaderless-mute-missed-a-renamed-rack.md) |
+| `leaderless-unmute-revives-an-old-mute` | mended | [an-unmute-revived-an-old-mute](bugs/bug-an-unmute-revived-an-old-mute.md) |
+| `waiting-unmute-supersedes-a-waiting-mute` | mended | [a-waiting-unmute-superseded-a-later-mute](bugs/bug-a-waiting-unmute-superseded-a-later-mute.md) |
+| `consoles-second-mute-abandons-the-first` | open in part | By reading, an unmute of another rack still ends its tries: [the-consoles-second-mute-ended-its-first](bugs/bug-the-consoles-second-mute-ended-its-first.md) |
 
 ## Leads
 
-None of these has been followed up. [The swarm's page](mixed-nights.md#open) has its open nights, some of which lose a route or change an outcome.
+None of these has a case. [The swarm's page](mixed-nights-traced.md) has its open nights.
 
-- `key status` waits for a renamed controller whose `was` has gone.
-- An NMOS sender's version stays when an apply changes its `ptime`. A receiver that goes from 8 channels to 2 leaves outputs 3 to 8 sounding.
-- A foreign stream loses about 100 ms if blue first appears as red dies, or if only its sequence number jumps.
 - With over 384 answers held, the oldest is given early, as `pending`. That may break N100.
 - The promise check's `day-sqlite known 881009` asks for a file that its rig was not started with.
-- A rack that takes a keep and a later apply in one step may play on a route that the losing side had patched by hand.
-- These fail on both: `--harsh` 815000115, 815000156 and 815000275, `--harsh --voters` 877000043, `--edits --latency --stores --forks` 5530005 and 5530078.
-- After two boxes exchange nodes, one may take over 1 s to attach. After one missed swap to a sender that came and died, a returning rack plays its old source.
-- A superseded restore is absent from `corvane log`, which can also say that keepers have not saved a version after they have. After a swap of names, a restarted controller with no quorum mutes the wrong rack of `f7a7247f`.
-- After a controller's restart, an absent rack's pending recalls delayed another's by 5 s.
-- New devices ignore what older switches say of straying, which may give a false lock in a mixed plant. A show with no controller cannot be given `accept-cable`.
+- After two boxes exchange nodes, one may take over 1 s to attach. After a swap of names, a restarted controller with no quorum mutes the wrong rack of `f7a7247f`.
+- A spare sounded despite its predecessor's unsaved mute. An unmute may not wait after a change of WAV or card inputs.
+- A guest's mute did not act at a controller that had missed a change of zones just before the quorum went.
+- A jump of a foreign stream's sequence number still costs video, or uneven packets, 100 ms.
+- A learnt latency may stick if it is changed back and the neighbours restart. A late program's backlog may hurt racks with a short latency.
+- A new etcd member's first start drops `ETCD_UNSUPPORTED_ARCH`, which may matter on ARM.
 - With bad stamps of 200 ns on transparent switches, clocks are locked for 62 to 84% of the time, against 85 to 91%.
+- With 85% of switches transparent, harsh nights broke `align` in 10 of about 250. Those runs were stopped unfinished, so a hang is not ruled out.
+- A delay of 600 ns one way and a takeover now leave some plants in `holdover`. Bad stamps on the last grandmaster break `align` in 14 nights of 24, against 9 on `f7a7247f`.
+- One native night of three with stops of 1.5 s broke `election`.
+
+These nights of the clocks are traced, and not mended:
+
+| Seed | Cause |
+|---|---|
+| 560001937 | No bug. Its locked clocks are 1.64 ms apart after a false `declare-off` |
+| 877000043 | The checker's: a rack that never runs the show's version rightly has no lock |
+| 560008244 | As two times meet, a rack starts 61 µs out for under 0.2 s, marked |
+| 560000252 | Under jitter one rack leaves the common course by 27 µs for 0.3 s, marked (KB22) |
+| 560007154 | In a stock election a grandmaster's only cable flaps, and each return restarts its listening |
+| 815000275 | A quarter of all stamps are up to 1 ms out |
 
 ## Earlier cases that the safer answers changed
 
@@ -349,6 +376,6 @@ Cases that start nodes with no key, or OSC with no passcode, are run with `CORVA
 | Case | Why it no longer passes as written | In its place |
 |---|---|---|
 | `K20-even-delay-never-locks` | It asks for [a lock that can be false](bugs/bug-heat-hides-a-turning-delay.md#the-fix) | Its own night with `accept-cable`, in `test_limits.py` |
-| `R12-big-etcd-store-never-opens` | It reads the show of a plant that is off. With `?unconfirmed=true` it passes | `test_large_store.py`, which is **not as strict**: it is a soak test, and allows 120 s against 35 |
+| `R12-big-etcd-store-never-opens` | It reads the show of a plant that is off. With `?unconfirmed=true` it passes | `test_a_lone_controller_leads_again_…`. Its limit of 35 s is in a twin that `make realtime` runs |
 
 [A review](test-review-7.md) checked both. Night 1300100108 passes only because the checker no longer asks for its lock (KB79).
