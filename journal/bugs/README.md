@@ -121,9 +121,11 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-W7-keys-retired-without-a-switch](bug-W7-keys-retired-without-a-switch.md) | Keys were retired without a switch that was away |
 | [bug-W8-gap-after-a-thaw](bug-W8-gap-after-a-thaw.md) | A thawed receiver played out of place, and then dropped packets |
 | [bug-W9-lock-lost-when-noise-ends](bug-W9-lock-lost-when-noise-ends.md) | The lock was lost for 15 s when noise ended |
+| [bug-a-bad-backup-source-saved-half-a-scene](bug-a-bad-backup-source-saved-half-a-scene.md) | A backup source that did not fit saved half a scene |
 | [bug-a-dead-box-stops-the-mute](bug-a-dead-box-stops-the-mute.md) | Labels beside a dead box stopped every recall and every mute |
 | [bug-a-deployed-controllers-unit-never-started](bug-a-deployed-controllers-unit-never-started.md) | The unit that `deploy` writes for a controller could not start it |
 | [bug-a-forged-osc-packet-muted-the-show](bug-a-forged-osc-packet-muted-the-show.md) | A forged OSC packet muted the show |
+| [bug-a-leaderless-mute-missed-a-renamed-rack](bug-a-leaderless-mute-missed-a-renamed-rack.md) | With no leader, a mute missed a rack that had missed an apply |
 | [bug-a-lost-member-of-etcd-went-unseen](bug-a-lost-member-of-etcd-went-unseen.md) | `what-if` called it safe to switch off a second of etcd's three machines |
 | [bug-a-node-with-no-key-obeyed-anybody](bug-a-node-with-no-key-obeyed-anybody.md) | A node with no key obeyed anybody |
 | [bug-a-rehearsal-leaked-into-real-gear](bug-a-rehearsal-leaked-into-real-gear.md) | A rehearsal's addresses and latency reached real gear, by its store and by its export |
@@ -132,8 +134,11 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-a-reset-unmuted-outputs](bug-a-reset-unmuted-outputs.md) | `show reset` cleared mutes and gains |
 | [bug-a-restore-holds-up-a-mute](bug-a-restore-holds-up-a-mute.md) | A restore held up every other request, a mute too |
 | [bug-a-second-controller-lost-the-log](bug-a-second-controller-lost-the-log.md) | Adding a second controller lost the log and a pending mute |
+| [bug-a-set-aside-show-named-the-plants-wavs](bug-a-set-aside-show-named-the-plants-wavs.md) | A set-aside show named WAV files that only the plant had |
 | [bug-a-silent-etcd-crashed-a-starting-controller](bug-a-silent-etcd-crashed-a-starting-controller.md) | A controller that started while etcd was silent crashed |
 | [bug-a-standby-knew-only-its-file](bug-a-standby-knew-only-its-file.md) | With no leader, a standby could not mute a spare, and neither a guest nor the console could mute |
+| [bug-a-standby-said-that-nobody-leads](bug-a-standby-said-that-nobody-leads.md) | A standby with its own store said that nobody leads |
+| [bug-a-waiting-unmute-superseded-a-later-mute](bug-a-waiting-unmute-superseded-a-later-mute.md) | A waiting unmute superseded a later mute |
 | [bug-abandoned-changes-lock-out-the-mute](bug-abandoned-changes-lock-out-the-mute.md) | Changes whose clients had gone kept everybody else out |
 | [bug-abandoned-restore-unmuted-a-renamed-rack](bug-abandoned-restore-unmuted-a-renamed-rack.md) | An abandoned restore unmuted a rack that it renamed |
 | [bug-accept-cable-for-an-absent-box](bug-accept-cable-for-an-absent-box.md) | `accept-cable` accepted whatever round trip came next |
@@ -154,11 +159,13 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-alarm-test-lost-the-pages-poll](bug-alarm-test-lost-the-pages-poll.md) | The console's test of two seconds hung as it set up its page |
 | [bug-alarm-test-timed-the-host](bug-alarm-test-timed-the-host.md) | The console's test of two seconds timed the host |
 | [bug-alsa-cards-that-never-played](bug-alsa-cards-that-never-played.md) | Several kinds of ALSA card never played |
+| [bug-an-added-standby-took-itself-for-the-desk](bug-an-added-standby-took-itself-for-the-desk.md) | An added standby took itself for the desk |
 | [bug-an-apply-undid-the-crews-labels](bug-an-apply-undid-the-crews-labels.md) | An apply undid the crew's labels |
 | [bug-an-earlier-key-file-undid-a-change](bug-an-earlier-key-file-undid-a-change.md) | Copying a deployment again took a standby's new key, or brought a deleted one back |
 | [bug-an-empty-etcd-member-voted](bug-an-empty-etcd-member-voted.md) | A member of etcd with a new disk voted, and wedged the store |
 | [bug-an-empty-store-believed-a-retired-key](bug-an-empty-store-believed-a-retired-key.md) | On an empty store, a box with a retired key could claim a later show |
 | [bug-an-overlay-restart-lost-every-vote](bug-an-overlay-restart-lost-every-vote.md) | A plant on overlays that was restarted whole had no quorum of voters |
+| [bug-an-unmute-revived-an-old-mute](bug-an-unmute-revived-an-old-mute.md) | An unmute with no leader silenced the rack's other outputs |
 | [bug-announcement-moves-a-playing-foreign-route](bug-announcement-moves-a-playing-foreign-route.md) | One SAP announcement moved a foreign route that was playing well |
 | [bug-another-box-answers-for-a-removal](bug-another-box-answers-for-a-removal.md) | Another box that had its name answered for a removed receiver |
 | [bug-another-shows-file-took-the-plant](bug-another-shows-file-took-the-plant.md) | An empty store with another show's file took over a deployed plant |
@@ -172,7 +179,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-apply-retried-across-an-upgrade](bug-apply-retried-across-an-upgrade.md) | An apply that was retried across an upgrade was refused |
 | [bug-apply-starves-a-slow-trunk](bug-apply-starves-a-slow-trunk.md) | An apply puts gaps in every route behind a slow trunk |
 | [bug-apply-that-most-nodes-missed](bug-apply-that-most-nodes-missed.md) | An apply that most nodes had missed was acknowledged, and then lost with the store |
-| [bug-apply-to-a-dark-plant-is-lost](bug-apply-to-a-dark-plant-is-lost.md) | An apply to a plant that is off is lost if the controller restarts (open) |
+| [bug-apply-to-a-dark-plant-is-lost](bug-apply-to-a-dark-plant-is-lost.md) | An apply to a plant that is off is lost if the controller restarts |
 | [bug-apply-waited-for-later-changes-of-latency](bug-apply-waited-for-later-changes-of-latency.md) | An apply waited for the changes of latency that followed it |
 | [bug-apply-was-acknowledged-at-a-removed-rack](bug-apply-was-acknowledged-at-a-removed-rack.md) | An apply was acknowledged at a rack that had not heard of it, once a later apply removed that rack |
 | [bug-armed-backup-fails-whole-when-narrowed](bug-armed-backup-fails-whole-when-narrowed.md) | An armed backup failed on all its outputs once its stream was narrowed |
@@ -194,7 +201,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-bursts-behind-a-slow-trunk-were-refused](bug-bursts-behind-a-slow-trunk-were-refused.md) | Bursts that a slow trunk spreads out were refused |
 | [bug-busy-tap-never-plugged-in](bug-busy-tap-never-plugged-in.md) | A tap that was busy when first seen was never plugged in |
 | [bug-card-inputs-after-a-restart](bug-card-inputs-after-a-restart.md) | After an apply, a restart of a stage box put other microphones on its streams |
-| [bug-card-inputs-from-an-edited-file](bug-card-inputs-from-an-edited-file.md) | A box with only an edited file takes its card's inputs in that file's order (partly open) |
+| [bug-card-inputs-from-an-edited-file](bug-card-inputs-from-an-edited-file.md) | A box with only an edited file takes its card's inputs in that file's order |
 | [bug-catching-up-at-4-percent-is-silenced](bug-catching-up-at-4-percent-is-silenced.md) | An honest foreign sender that made up 300 ms at 4% was silenced |
 | [bug-cautious-slew-outlived-its-cause](bug-cautious-slew-outlived-its-cause.md) | A cautious slew went on after the estimate had become good |
 | [bug-check-blames-a-box-that-another-nodes-box-displaced](bug-check-blames-a-box-that-another-nodes-box-displaced.md) | The checker blamed a box whose place went to another node's box |
@@ -255,7 +262,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-delay-acts-on-a-later-route](bug-delay-acts-on-a-later-route.md) | A delay was given to the route that a later apply put on its output |
 | [bug-delay-hides-under-kernel-stamps](bug-delay-hides-under-kernel-stamps.md) | A delay one way hid in what a quick kernel left of its allowance |
 | [bug-delay-reqs-and-the-cameras-grid](bug-delay-reqs-and-the-cameras-grid.md) | Delay_Reqs come too fast, and a renumbered camera leaves the grid (open) |
-| [bug-delay-turns-after-a-ramp](bug-delay-turns-after-a-ramp.md) | A delay that turns after a ramp gives a false lock (partly open) |
+| [bug-delay-turns-after-a-ramp](bug-delay-turns-after-a-ramp.md) | A delay that turns after a ramp gives a false lock |
 | [bug-deploy-again-destroys-a-changed-key](bug-deploy-again-destroys-a-changed-key.md) | Deploying again overwrote the only copy of the keys in use |
 | [bug-deploy-guesses-at-former-names](bug-deploy-guesses-at-former-names.md) | With no list of former names, `deploy` could give a rack another's box |
 | [bug-deploy-leaves-etcd-open](bug-deploy-leaves-etcd-open.md) | Anyone who reached a deployed etcd could patch the show |
@@ -354,7 +361,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-laboratory-misreads-an-applied-file](bug-laboratory-misreads-an-applied-file.md) | The laboratory called right sound wrong, after a refused apply |
 | [bug-large-backup-was-refused](bug-large-backup-was-refused.md) | A large plant's backup could not be restored |
 | [bug-late-apply-removed-an-acknowledged-route](bug-late-apply-removed-an-acknowledged-route.md) | An apply that was completed late removed a route that had been acknowledged since |
-| [bug-late-copy-of-a-save-is-superseded-after-a-restart](bug-late-copy-of-a-save-is-superseded-after-a-restart.md) | A late copy of an acknowledged save is superseded after a restart (open) |
+| [bug-late-copy-of-a-save-is-superseded-after-a-restart](bug-late-copy-of-a-save-is-superseded-after-a-restart.md) | A late copy of an acknowledged save is superseded after a restart |
 | [bug-late-leg-refused-after-a-burst](bug-late-leg-refused-after-a-burst.md) | A leg that came late was refused for 200 ms or more, while the other lost bursts |
 | [bug-late-leg-was-refused](bug-late-leg-was-refused.md) | A leg that came late was refused under loss in turns |
 | [bug-late-output-behind-a-delay](bug-late-output-behind-a-delay.md) | A late output echoed for as long as its packets were slow by just its lateness |
@@ -463,7 +470,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-old-rehearsal-store-keeps-its-latency](bug-old-rehearsal-store-keeps-its-latency.md) | An earlier build's rehearsal gave real gear its latency |
 | [bug-old-routes-wait-is-unreported](bug-old-routes-wait-is-unreported.md) | A rack that started in the middle of a swap left a silence unreported |
 | [bug-old-spare-takes-a-fresh-plants-place](bug-old-spare-takes-a-fresh-plants-place.md) | A spare from an earlier plant took the place of a box that was merely off |
-| [bug-old-store-acknowledges-an-old-name](bug-old-store-acknowledges-an-old-name.md) | An older store acknowledges a patch under a former name (open) |
+| [bug-old-store-acknowledges-an-old-name](bug-old-store-acknowledges-an-old-name.md) | An older store acknowledges a patch under a former name |
 | [bug-old-store-acknowledges-half-a-scene](bug-old-store-acknowledges-half-a-scene.md) | A save that named a removed stream was acknowledged without that route |
 | [bug-old-store-gives-up-an-acknowledged-apply](bug-old-store-gives-up-an-acknowledged-apply.md) | An old store said `superseded` of an apply that had been acknowledged |
 | [bug-old-store-supersedes-an-acknowledged-apply](bug-old-store-supersedes-an-acknowledged-apply.md) | An old store called an acknowledged apply superseded |
@@ -471,7 +478,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-older-take-over-undoes-a-later-one](bug-older-take-over-undoes-a-later-one.md) | An older take-over undid a later one |
 | [bug-one-box-in-two-places](bug-one-box-in-two-places.md) | An apply gave one spare two places |
 | [bug-one-controller-alone-knew](bug-one-controller-alone-knew.md) | Scheduled activations and the active scene were wrong after a change of store |
-| [bug-one-empty-disk-locked-an-island](bug-one-empty-disk-locked-an-island.md) | One empty disk locked a whole island (partly open) |
+| [bug-one-empty-disk-locked-an-island](bug-one-empty-disk-locked-an-island.md) | One empty disk locked a whole island |
 | [bug-one-legs-ssrc-silences-both](bug-one-legs-ssrc-silences-both.md) | A foreign stream fell silent when one leg changed its SSRC |
 | [bug-one-old-disk-reverts-a-new-plant](bug-one-old-disk-reverts-a-new-plant.md) | One old disk took a new plant back to an old show |
 | [bug-one-request-freezes-the-controller](bug-one-request-freezes-the-controller.md) | A guest's gains froze the controller, and then looped its watchdog |
@@ -516,7 +523,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-queued-late-recall-runs-again](bug-queued-late-recall-runs-again.md) | A late copy of a recall waited in a queue, and then recalled the new scene |
 | [bug-quick-saves-flooded-a-trunk](bug-quick-saves-flooded-a-trunk.md) | Each quick save of a gap sent a status, and those put gaps in an untouched route |
 | [bug-rack-log-called-own-streams-foreign](bug-rack-log-called-own-streams-foreign.md) | A rack's log called the show's own streams foreign |
-| [bug-rack-misses-an-added-grandmaster](bug-rack-misses-an-added-grandmaster.md) | A rack does not lock to a grandmaster that was added while it was off (open) |
+| [bug-rack-misses-an-added-grandmaster](bug-rack-misses-an-added-grandmaster.md) | A rack does not lock to a grandmaster that was added while it was off |
 | [bug-rare-nights-after-lost-disks](bug-rare-nights-after-lost-disks.md) | Six random nights with lost disks and other files still fail |
 | [bug-rare-nights-of-a-stock-election](bug-rare-nights-of-a-stock-election.md) | Why random nights with a stock election still fail (open) |
 | [bug-rare-nights-of-wrong-content](bug-rare-nights-of-wrong-content.md) | Rare nights of wrong content or unreported silence, traced |
@@ -540,7 +547,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-relative-retry-has-no-outcome](bug-relative-retry-has-no-outcome.md) | The retry of a refused command with a relative time printed no outcome |
 | [bug-relative-retry-refused-while-unheard](bug-relative-retry-refused-while-unheard.md) | A retry for a relative time took a new time, and was then refused though the change fired |
 | [bug-relay-left-too-soon](bug-relay-left-too-soon.md) | A device left its relay before the path to the master could hold a lock |
-| [bug-relaying-voter-lost-its-vote](bug-relaying-voter-lost-its-vote.md) | A voter that relayed lost its vote (partly open) |
+| [bug-relaying-voter-lost-its-vote](bug-relaying-voter-lost-its-vote.md) | A voter that relayed lost its vote |
 | [bug-removal-acknowledged-while-it-plays](bug-removal-acknowledged-while-it-plays.md) | The removal of a receiver that could not be heard was acknowledged while it played |
 | [bug-removal-on-an-old-store-changes-a-word](bug-removal-on-an-old-store-changes-a-word.md) | A removal on an old store changes a last word |
 | [bug-removal-supersedes-an-acknowledged-request](bug-removal-supersedes-an-acknowledged-request.md) | An apply that removed a receiver turned an acknowledged request into a superseded one |
@@ -611,6 +618,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-scene-waits-behind-a-slow-trunks-tables](bug-scene-waits-behind-a-slow-trunks-tables.md) | A scene on fast links waited behind the tables for a slow trunk |
 | [bug-scene-was-refused-and-ran-beyond-a-split](bug-scene-was-refused-and-ran-beyond-a-split.md) | One leader refused a recall while another ran it |
 | [bug-second-controller-stopped-the-first](bug-second-controller-stopped-the-first.md) | An apply of a second controller stopped one on SQLite from starting again |
+| [bug-second-jack-card-hides-the-loss-of-the-first](bug-second-jack-card-hides-the-loss-of-the-first.md) | A second JACK card hid the loss of the first |
 | [bug-second-lane-skips-what-a-recorder-could-play](bug-second-lane-skips-what-a-recorder-could-play.md) | What the second lane skipped was never sent to a recorder |
 | [bug-second-night-after-an-apply](bug-second-night-after-an-apply.md) | The night after an apply was judged broken |
 | [bug-second-night-is-judged-broken](bug-second-night-is-judged-broken.md) | A second night on the same disks was judged broken |
@@ -624,6 +632,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-sheet-was-misread](bug-sheet-was-misread.md) | A sheet was misread with no word, in five ways |
 | [bug-short-pause-after-a-long-one](bug-short-pause-after-a-long-one.md) | A short pause loses sound if it follows a long one |
 | [bug-short-stall-overflows-a-recorders-ring](bug-short-stall-overflows-a-recorders-ring.md) | A recorder lost sound in a stall far shorter than its latency |
+| [bug-show-log-is-not-synced](bug-show-log-is-not-synced.md) | The show log was never synced |
 | [bug-show-log-turning-over-crashed](bug-show-log-turning-over-crashed.md) | The controller crashed if its show log could not turn over |
 | [bug-silent-output-repeats-samples-in-a-later-place](bug-silent-output-repeats-samples-in-a-later-place.md) | An output that fell silent played samples again in a later place |
 | [bug-silent-tone-is-acknowledged](bug-silent-tone-is-acknowledged.md) | A tone was acknowledged on an output that could not sound it |
@@ -658,6 +667,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-streams-without-tags](bug-streams-without-tags.md) | Some packets had no tags: a guest was played, or the real sender was not |
 | [bug-superseded-apply-leaves-its-patch](bug-superseded-apply-leaves-its-patch.md) | An apply that had given way still took a route from its receiver |
 | [bug-superseded-at-a-removed-receiver](bug-superseded-at-a-removed-receiver.md) | A superseded recall became acknowledged |
+| [bug-superseded-cue-played-all-the-same](bug-superseded-cue-played-all-the-same.md) | A cue that "did not switch" played on, as a route that no list showed |
 | [bug-swap-back-after-two-seconds-has-a-gap](bug-swap-back-after-two-seconds-has-a-gap.md) | A swap back after 2 s has a gap |
 | [bug-swap-behind-an-armed-change](bug-swap-behind-an-armed-change.md) | Edits that were to switch together were made only in part |
 | [bug-swap-loses-a-programs-pictures](bug-swap-loses-a-programs-pictures.md) | A swap destroyed pictures that a program had yet to show |
@@ -685,9 +695,10 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-thawed-leader-answers](bug-thawed-leader-answers.md) | A deposed leader that was resumed listed old routes, and overwrote the NMOS registry |
 | [bug-thawed-sender-overflowed-a-port](bug-thawed-sender-overflowed-a-port.md) | A thawed sender knocked packets out of another's stream |
 | [bug-the-console-misled](bug-the-console-misled.md) | The console misled in eleven small ways |
+| [bug-the-consoles-second-mute-ended-its-first](bug-the-consoles-second-mute-ended-its-first.md) | With no leader, the console's second mute ended its first |
 | [bug-the-show-log-called-a-hidden-fault-over](bug-the-show-log-called-a-hidden-fault-over.md) | The show log called a fault over while it lasted, and never ended others |
 | [bug-the-wrong-show-was-set-aside](bug-the-wrong-show-was-set-aside.md) | `show keep` and `show reset` exported the wrong show |
-| [bug-tidied-was-swaps-the-disks](bug-tidied-was-swaps-the-disks.md) | Deleting a renumbering's `was` lines gives a rack its neighbour's disk (open) |
+| [bug-tidied-was-swaps-the-disks](bug-tidied-was-swaps-the-disks.md) | Deleting a renumbering's `was` lines gives a rack its neighbour's disk |
 | [bug-tokens-could-be-guessed-and-not-revoked](bug-tokens-could-be-guessed-and-not-revoked.md) | A token could be guessed without limit, and revoked only by a restart |
 | [bug-tomorrows-rig-was-silent](bug-tomorrows-rig-was-silent.md) | Tomorrow's rig was silent with the file that was applied tonight |
 | [bug-tone-outlives-its-box](bug-tone-outlives-its-box.md) | A tone went on after its box had been replaced |
@@ -734,6 +745,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-what-if-forgets-an-outgoing-route](bug-what-if-forgets-an-outgoing-route.md) | `what-if` forgot the route that played behind a pending patch |
 | [bug-what-if-forgot-armed-changes](bug-what-if-forgot-armed-changes.md) | `what-if` called a cut safe though an armed change needed that box |
 | [bug-what-if-gives-a-controller-its-own-cables](bug-what-if-gives-a-controller-its-own-cables.md) | `what-if` gave a controller cables of its own, though it ran on the desk |
+| [bug-what-if-missed-a-change-just-armed](bug-what-if-missed-a-change-just-armed.md) | `what-if` missed a change that had just been armed |
 | [bug-wide-device-missed-a-clip](bug-wide-device-missed-a-clip.md) | A device with over 128 channels could miss a short clip |
 | [bug-wide-route-never-fails-over](bug-wide-route-never-fails-over.md) | A route that was wider than its sound card never stayed on its backup |
 | [bug-wider-stream-undoes-edits](bug-wider-stream-undoes-edits.md) | A wider stream undid the crew's edits |
