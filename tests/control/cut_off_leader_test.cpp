@@ -170,6 +170,37 @@ TEST_F(ALeaderWithARival, DropsWhatItTookWhileCutOffIfThatHasPatchedTheRackSince
   }
 }
 
+/// Rack 0 has been off since the first controller started. The parameter is how far show time goes back.
+class ALeaderThatNeverHeardARack : public ALeaderWithARival, public testing::WithParamInterface<int> {};
+
+TEST_P(ALeaderThatNeverHeardARack, DropsWhatWaitedForItIfTheStandbyHasPatchedItSince) {
+  desk(0).submit({"first", "crew", Patch{{add(0, 0, 3)}}});
+  model.run_for(1s);
+  model.node(0).power_off();
+  model.refounded_by -= GetParam() * 1s;
+  model.controller(1).power_off();
+  model.controller(0).reboot();
+  model.run_for(5s);
+  model.controller(1).power_on();
+  model.run_for(3s);
+  const Request early{"early", "crew", Patch{{add(0, 0, 1)}}};
+  const Request later{"later", "crew", Patch{{add(0, 0, 2)}}};
+  ASSERT_EQ(desk(0).submit(early).outcome, Outcome::pending);
+  model.controller(0).cut = {true, true};
+  model.node(0).power_on();
+  model.run_for(8s);
+  desk(1).submit(later);
+  model.run_for(1s);
+  ASSERT_EQ(desk(1).submit(later).outcome, Outcome::acknowledged);
+  model.controller(1).power_off();
+  model.controller(0).cut = {};
+  model.run_for(6s);
+  EXPECT_EQ(model.node(0).playing(), Feeds{stereo(0, 2)});
+  EXPECT_EQ(desk(0).reply(early.id).value().outcome, Outcome::unavailable);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seconds, ALeaderThatNeverHeardARack, testing::Values(0, 37));
+
 TEST_F(ALeaderWithARival, HasNoDoubtOnceThatHasBeenStopped) {
   model.controller(1).power_off();
   model.on_tick = [&] { ASSERT_EQ(desk(0).show_backing(), ControllerApi::Backing::confirmed); };

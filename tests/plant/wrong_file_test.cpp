@@ -29,6 +29,16 @@ class AnotherShowsFile : public testing::Test, public RunningPlant {
     model.controller().power_on();
     model.run_for(5s);
   }
+  /// Of the three boxes. The controller keeps the other show's file.
+  void start_with_blank_boxes(NodeId count) {
+    model.controller().power_off();
+    for (NodeId id = 0; id < count; ++id) {
+      model.node(id).power_off();
+      model.node(id).disk.contents.clear();
+      model.node(id).power_on();
+    }
+    start_controller(model.real().controller);
+  }
   std::string show_of_a_box() { return model.node(0).box.value().settings()->show_name; }
 
   const control::ControllerSettings right_file = model.real().controller;
@@ -43,9 +53,23 @@ TEST_F(AnotherShowsFile, LeavesTheBoxesTheirShow) {
 TEST_F(AnotherShowsFile, TakesThemOnceTheCrewSaysSo) {
   const control::Request patch{"patch", "crew", control::Patch{{{control::Verb::remove, "a"}}}};
   EXPECT_THAT(desk().submit(patch).reason, testing::HasSubstr("`corvane show keep`"));
-  ask(control::ApplyShow{.kind = control::ApplyShow::Kind::keep});
+  const control::Request keep{"keep", "crew", control::ApplyShow{.kind = control::ApplyShow::Kind::keep}};
+  for (int tries = 0; tries < 5; ++tries) desk().submit(keep), model.run_for(1s);
+  EXPECT_THAT(desk().submit(keep), IsAcknowledged());
+  EXPECT_THAT(ask(keep.action).reason, testing::HasSubstr("no fork to end"));
   model.run_for(2s);
   EXPECT_EQ(show_of_a_box(), "Second leg");
+}
+
+TEST_F(AnotherShowsFile, TakesOneUsedBoxAmongBlankOnes) {
+  start_with_blank_boxes(2);
+  EXPECT_EQ(model.node(2).box.value().settings()->show_name, "Second leg");
+}
+
+TEST_F(AnotherShowsFile, LeavesThemTheirShowIfOnlyHalfAreBlank) {
+  model.node(1).power_off();
+  start_with_blank_boxes(1);
+  EXPECT_EQ(model.node(2).box.value().settings()->show_name, "Tour");
 }
 
 }  // namespace

@@ -245,17 +245,13 @@ bool Mirror::forget(const std::function<bool(const Mailbox::Entry&)>& chosen) {
 
 /// A version stays, so that it is still ahead of the edits that this leader has read by it.
 bool Mirror::forget_stale(const std::function<bool(const Mailbox::Entry&)>& is_earlier) {
-  // Show time may have gone back, so it counts only if this leader has lost the receiver, or heard no device.
-  const auto is_stale = [&](const Mailbox::Entry& entry) {
-    return (first_reported_version_ != ~Version{} || entry.undated) && is_earlier(entry);
-  };
   // A later entry may rest on an earlier one, as an unmute does on a patch.
   const bool has_earlier = std::ranges::any_of(mailbox_.entries(), [&](const auto& each) {
-    return !each.second.inherited && !each.second.op.has_show() && is_stale(each.second);
+    return !each.second.inherited && !each.second.op.has_show() && is_earlier(each.second);
   });
   return forget([&](const Mailbox::Entry& entry) {
     const bool mutes = is_of_mutes(entry.op) && std::ranges::all_of(entry.op.patch().edits(), &proto::Edit::value);
-    return !entry.op.has_show() && (entry.inherited || (mutes ? is_stale(entry) : has_earlier));
+    return !entry.op.has_show() && (entry.inherited || (mutes ? is_earlier(entry) : has_earlier));
   });
 }
 

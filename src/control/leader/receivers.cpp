@@ -20,6 +20,8 @@ constexpr Duration kLongestBurst = 1ms;
 constexpr Duration kBetweenAdmissions = 20ms;
 /// By then every receiver that is running has been heard.
 constexpr Duration kTimeToBeHeard = 1200ms;
+/// A table that is further ahead of show time than this was changed before that went back.
+constexpr Duration kLeastJump = 5s;
 /// For the leader's own work, and the receiver's answer.
 constexpr Duration kLeadForEachReceiver = 200us;
 constexpr std::int64_t kBytesOfAPart = 200;
@@ -212,6 +214,7 @@ std::set<Uid> Receivers::doubt_the_silent(LocalTime now) {
   for (auto& [uid, mirror] : mirrors_) {
     if (mirror.link().heard_since(contact_review_at_ - kSoonestTakeover)) continue;
     mirror.note_lost_contact();
+    if (mirror.mailbox().has_changes()) awaited_while_cut_off_.insert(uid);
     has_lost_contact_ |= mirror.may_have_changed_leader();
     silent.insert(uid);
   }
@@ -409,9 +412,15 @@ void Receivers::hear(Leg leg, Uid receiver, Message&& message, LocalTime arrived
   const bool is_old = mirror.hear(*hello, now);
   if (is_old && !is_fork) note_old_store();
   if (!is_old && !is_fork) return;
+  // Times say nothing across a jump back. Then an entry is the later, unless another leader may have worked since.
+  const std::optional<ShowTime> present = time_.time_despite_slow_reports(now);
+  const bool predates_a_jump =
+      present && version_at(media::sample_at(*present + kLeastJump)) < hello->head().version() &&
+      mirror.first_reported_version() == ~Version{} && !awaited_while_cut_off_.contains(receiver);
   // What an old store has queued may have run long ago, or come before what another leader has done since.
   const auto is_earlier = [&](const Mailbox::Entry& entry) {
-    if (!entry.undated) return is_old && version_at({entry.op.accepted()}) < hello->head().version();
+    if (!entry.undated)
+      return is_old && !predates_a_jump && version_at({entry.op.accepted()}) < hello->head().version();
     const std::optional<ShowTime> time = time_.show_time(*entry.undated);
     return is_old && time && version_at(media::sample_at(*time)) < hello->head().version();
   };

@@ -173,7 +173,8 @@ class Receivers {
   bool has_rival_ = false;
   bool has_lost_contact_ = false;  ///< with a receiver, while cut off, since the store last proved old
   LocalTime contact_review_at_;
-  std::set<Uid> beyond_a_split_;  ///< these may be with a controller that has another store
+  std::set<Uid> beyond_a_split_;         ///< these may be with a controller that has another store
+  std::set<Uid> awaited_while_cut_off_;  ///< changes waited for these while another leader may have had them
   bool may_lead_ = false;
   bool is_crowded_ = false;
   GapPace gap_pace_;

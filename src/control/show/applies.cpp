@@ -164,7 +164,8 @@ Verdict Applies::check_ready(const ApplyShow& apply, LocalTime now) {
   if (std::string behind = why_behind(now); !behind.empty() && !is_merge) return must_wait(std::move(behind));
   if (is_merge && std::ranges::any_of(context_.others.all(), is_coming))
     return must_wait("the controller is fetching the nodes' show");
-  insists_ = is_merge && !shared.is_founded();
+  // It lasts until that request is written, since a keep that has founded the show finds no fork.
+  insists_ = is_merge && (insists_ || !shared.is_founded());
   if (!shared.is_founded()) return must_wait("the controller has not founded the show yet");
 
   if (Verdict enough = check_keepers(shared.running().version(), is_merge); !enough) return enough;
@@ -200,7 +201,7 @@ Verdict Applies::check_ready(const ApplyShow& apply, LocalTime now) {
 }
 
 Result<const OtherVersion*> Applies::side_to_keep(const ApplyShow& apply, LocalTime now) const {
-  if (context_.others.all().empty()) return fail("the show has no fork to end");
+  if (context_.others.all().empty() && !insists_) return fail("the show has no fork to end");
   if (apply.side.empty()) return context_.others.preferred(now);
   const Box* box = context_.boxes.find(holder_of(apply.side));
   for (const Member& member : context_.show.members) {
@@ -320,6 +321,7 @@ void Applies::merge_receipts(const OtherVersion* kept) {
 void Applies::write(const Request& request, std::uint64_t digest, Proposal proposal) {
   const ApplyShow& apply = std::get<ApplyShow>(request.action);
   proto::RegisterValue& value = context_.shared.edit();
+  insists_ = false;
   if (apply.kind != Kind::apply) merge_receipts(proposal.kept);
   proto::ShowReceipt& receipt = proposal.plan.receipt;
   receipt.set_request(key_of(request.id));

@@ -47,12 +47,17 @@ StoredShow stored_show(const proto::ShowVersion& version) {
 bool is_outvoted(Uid show, const BoxDirectory& boxes, LocalTime now) {
   std::optional<int> members;
   std::optional<int> strangers;
+  int blank = 0;
+  int used = 0;
   for (const auto& [holder, box] : boxes.all()) {
     if (!box.is_in_reach(now)) continue;
     std::optional<int>& lead = box.member ? members : strangers;
     const Uid its = box.report.file_show() != 0 ? box.report.file_show() : box.runs().uid;
     lead = lead.value_or(0) + (its == 0 ? 0 : its == show ? 1 : -1);
+    if (box.member && box.report.file_show() == 0 && its != show) ++(its == 0 ? blank : used);
   }
+  // A blank box says nothing against a file, but it offsets a used disk. A tie leaves the disks their show.
+  if (members) *members += std::clamp(blank - 1, 0, used);
   return members.value_or(strangers.value_or(0)) < 0;
 }
 
