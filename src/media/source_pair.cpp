@@ -1,5 +1,7 @@
 #include "media/source_pair.hpp"
 
+#include <algorithm>
+
 #include "media/packetiser.hpp"
 #include "media/patcher.hpp"
 
@@ -19,6 +21,16 @@ SampleTime end_of(const Copy& copy, const PatchedRoute& source) {
 
 bool lacks_any(const Route& route, std::uint64_t missing) {
   return missing != 0 && missing >> route.first_channel << (kMaxChannels - route.channels) != 0;
+}
+
+/// As from a desk whose ports have yet to be joined, which does not know that it lacks anything.
+bool has_only_zeros(const Route& route, Bytes content) {
+  const std::size_t frame = std::get<AudioFormat>(route.stream.format).channels * kSampleBytes;
+  const std::size_t used = route.channels * kSampleBytes;
+  for (std::size_t at = route.first_channel * kSampleBytes; at + used <= content.size(); at += frame) {
+    if (std::ranges::any_of(content.subspan(at, used), [](std::uint8_t byte) { return byte != 0; })) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -60,7 +72,8 @@ void SourcePair::before_first_plays(const Copy& copy, ShowTime now) {
 // The stamp is chosen ahead, and from the packets alone, so that every receiver of the route switches on one sample.
 void SourcePair::weigh_missing_channels(const Copy& copy, ShowTime now) {
   backup_lacks_ = missing_channels_in(copy.datagram, backup_lacks_);
-  if (lacks_any(backup.route, backup_lacks_) || copy.stamp > backup_heard_until_ + samples_in(kFailOverAfter))
+  if (lacks_any(backup.route, backup_lacks_) || has_only_zeros(backup.route, copy.content) ||
+      copy.stamp > backup_heard_until_ + samples_in(kFailOverAfter))
     backup_is_whole_from_ = copy.stamp;
   backup_heard_until_ = copy.stamp;
   if (!first_lacks_from_ || failed_ || is_on_backup()) return;

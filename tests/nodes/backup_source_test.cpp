@@ -97,6 +97,7 @@ class Amplifier final : media::ReceiverActions {
   std::uint64_t allocations = 0;
   bool has_all_outputs = true;
   std::array<media::SenderInfo, 2> said{};
+  std::optional<Duration> backup_is_silent_until;
 
  private:
   struct Lane final : QuietPlatform {
@@ -126,6 +127,8 @@ class Amplifier final : media::ReceiverActions {
         const auto blank = media::Packetiser(stream).begin(packet, buffer, {}, said[stream.id]);
         for (std::int64_t n = 0; 3 * n < std::ssize(blank.content); ++n)
           store_be<std::int32_t, 3>(&blank.content[3 * n], level_of(stream.id, cadence.stamp(packet) + n));
+        if (stream.id == 1 && media::time_of(cadence.stamp(packet)) - media::time_of(kStart) < backup_is_silent_until)
+          std::ranges::fill(blank.content, 0);
         task.on_datagram(Leg::red, {{stream.flows.red.source}, stream.flows.red.group, 0, blank.packet}, at);
       }
     }
@@ -233,6 +236,13 @@ TEST(ABackupSource, IsSelectedIfTheFirstLacksAnInputOfTheRouteAndTheBackupDoesNo
 TEST(ABackupSource, ThatIsAwayLeavesTheChannelsThatTheFirstStillHasPlaying) {
   Amplifier amplifier;
   amplifier.networks[1] = lacking(-1s, 50ms);
+  amplifier.said[0].missing_channels = 1;
+  EXPECT_EQ(amplifier.play(100ms), "a70 b30");
+}
+
+TEST(ABackupSource, ThatSendsOnlyZerosLeavesTheChannelsThatTheFirstStillHasPlaying) {
+  Amplifier amplifier;
+  amplifier.backup_is_silent_until = 51ms;
   amplifier.said[0].missing_channels = 1;
   EXPECT_EQ(amplifier.play(100ms), "a70 b30");
 }
