@@ -8,7 +8,7 @@ Model-labelled. Each row of the first table claims that no build can mend someth
 | A blank rack plays its file if every device and grandmaster in reach is blank too (KB3) | A first night; and a plant that has lost every disk but the store. | Nothing that runs differs. Silence in both is possible, and would stop every first night without a controller. This one is a choice. |
 | Both copies of a table go back, with no alarm (KB6) | A plant that was switched off at noon; and one that was edited until night, and then given its noon disks. | Every byte is the same. One rack with an old disk under an old store is likewise one that nobody edited. |
 | A rack that hears no control traffic, and whose senders missed a change of latency too, echoes unmarked (KB20) | The change was made during the cut; or none was. | It receives the same packets. To mark both would mark every rack whenever the controller is off. Its neighbours that changed are marked. |
-| A foreign sender moves its offset back by less than the latency (KB19) | That; and a sender on a slower path. | A receiver that starts afterwards gets the same packets. One that heard the move must not follow it, or the two would echo. As it is, all outputs play each stamp together, and [one that heard it says so](bugs/bug-foreign-move-has-no-mark.md). [See also](foreign-pace-and-offsets.md). |
+| A foreign sender moves its offset back by less than the latency (KB19) | That; and a sender on a slower path. | A receiver that starts afterwards gets the same packets. One that heard the move must not follow it, or the two would echo. As it is, all outputs play each stamp together. A mark at one that heard it was [tried and undone](bugs/bug-foreign-move-has-no-mark.md). [See also](foreign-pace-and-offsets.md). |
 | A foreign sender that catches up, or is always early, is silent (KB85) | Those; and a wrong rate, or a moved offset. | The packets are the same, and the wrong sound is worse than none. |
 | A scene splits if its release is lost as the leader dies (KB32) | A receiver that lacks the release cannot tell whether any other has it. | This is the two generals' problem. Receivers that repeated the release would make it rarer. |
 | The last 11 ms of a life are not reported (KB40) | The power goes just after a deadline; or just before. | Any report takes time. |

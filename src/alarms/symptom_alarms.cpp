@@ -139,8 +139,7 @@ Alarm out_of_place(const Scene& scene) {
   alarm.effect = fmt::format("There may be an echo on {}.", victims_in_words(scene.show, alarm));
   alarm.advice =
       "Each output moves once its packets come in time for its right place. Look at the sender's clock, and for a "
-      "delay on both networks. If another maker's sender has restarted, remove its routes and add them from its "
-      "present SDP.";
+      "delay on both networks.";
   return alarm;
 }
 

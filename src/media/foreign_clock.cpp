@@ -19,8 +19,6 @@ constexpr Duration kSilence = 1s;
 constexpr Duration kOtherOffset = 1s;
 /// No clock that follows PTP is this far ahead.
 constexpr Duration kPlainlyAhead = 5ms;
-/// A sender that starts again may take this much more or less time by itself.
-constexpr Duration kLeastMove = 2ms;
 
 /// The RTP timestamp of the nearest sample to `time`.
 std::uint32_t timestamp_at(const Cadence& cadence, ShowTime time) {
@@ -42,14 +40,8 @@ ForeignClock::ForeignClock(const Stream& stream, Duration latency)
 
 void ForeignClock::hear_announced(std::uint32_t offset, bool from_sender) {
   (from_sender ? announced_ : hearsay_) = offset;
-  if (from_sender && offset == offset_) forget_break();
   if (from_sender && offset == offset_ && is_just_early(last_age_))
     earliest_age_ = std::min(earliest_age_, last_age_ - kLeastEarly);
-}
-
-void ForeignClock::forget_break() {
-  age_before_break_.reset();
-  moved_windows_ = unmoved_windows_ = 0;
 }
 
 void ForeignClock::set_latency(Duration latency) {
@@ -60,7 +52,6 @@ void ForeignClock::set_latency(Duration latency) {
 void ForeignClock::rebase(Duration by) {
   last_in_step_ += by;
   last_held_ += by;
-  forget_break();
   adrift_since_ = early_since_ = window_began_ = std::nullopt;
   // The sender counts as restarted, so that its offset is found again.
   if (is_estimated()) ssrcs_ = {};
@@ -72,7 +63,6 @@ bool ForeignClock::hear(Leg leg, const wire::RtpHeader& header, ShowTime arrival
       described_ ? follow_show_time(leg, header, arrival) : follow_own_clock(header.timestamp, arrival);
   if (slipped) {
     rate_.note_slip();
-    forget_break();
     last_in_step_ = last_held_ = arrival;
     adrift_since_.reset();
   }
@@ -117,7 +107,6 @@ bool ForeignClock::follow_show_time(Leg leg, const wire::RtpHeader& header, Show
   last_in_step_ = arrival;
   adrift_since_.reset();
   ssrcs_[leg] = header.ssrc;
-  if (has_restarted) note_break();
   // This near, only an offset that has been given can be told from a delay. The choice must not rest on what this
   // receiver heard earlier, or one that came later would play apart from it.
   if (offset_ == exact_offset(header.timestamp, arrival)) {
@@ -172,11 +161,6 @@ void ForeignClock::note_age(Duration age, ShowTime arrival) {
   if (std::chrono::abs(arrival - *window_began_) < kPatience) return;
   window_began_ = arrival;
   usual_age_ = std::exchange(least_age_, Duration::max());
-  if (!age_before_break_) return;
-  const bool differs = std::chrono::abs(*usual_age_ - *age_before_break_) > kLeastMove;
-  moved_windows_ = differs ? std::min(moved_windows_ + 1, kWindowsOfAMove) : 0;
-  // The first window may have packets from before the break.
-  if (!differs && ++unmoved_windows_ > 1) forget_break();
 }
 
 }  // namespace corvane::media

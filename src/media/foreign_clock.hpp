@@ -38,15 +38,6 @@ class ForeignClock {
     return described_ && offset_ != described_ && offset_ != announced_ && offset_ != hearsay_;
   }
 
-  /// The sender has begun anew, or its timestamps have jumped between two packets. No delay does either.
-  void note_break() {
-    if (!age_before_break_) age_before_break_ = usual_age_;
-  }
-
-  /// True if the packets have had another age ever since such a break. The sender has probably moved its offset, by too
-  /// little to be followed: a receiver that starts later would take that for a delay.
-  bool has_moved() const { return moved_windows_ >= kWindowsOfAMove; }
-
   /// An announced offset is used only if the packets fit it. Anyone can announce one, so unless it came `from_sender`,
   /// the described offset must also have failed to play them.
   void hear_announced(std::uint32_t offset, bool from_sender);
@@ -60,9 +51,6 @@ class ForeignClock {
   }
 
  private:
-  static constexpr int kWindowsOfAMove = 5;
-
-  void forget_break();
   bool follow_own_clock(std::uint32_t timestamp, ShowTime arrival);
   bool follow_show_time(Leg leg, const wire::RtpHeader& header, ShowTime arrival);
   bool fits(Duration age) const;
@@ -89,9 +77,6 @@ class ForeignClock {
   std::optional<Duration> usual_age_;           ///< the least age in the last whole window
   Duration least_age_ = Duration::max();
   std::optional<ShowTime> window_began_;
-  std::optional<Duration> age_before_break_;
-  int moved_windows_ = 0;  ///< in a row, whose least age was not that
-  int unmoved_windows_ = 0;
   std::uint32_t estimate_ = 0;  ///< of a restarted sender's offset, while adrift
 
   ShowTime last_held_;                   ///< when a packet last bore out the offset of a sender on show time

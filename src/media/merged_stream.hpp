@@ -57,10 +57,6 @@ class MergedStream {
   /// A packet of another stream has just come in place of this one's, which is the cause of any gap at that time.
   void note_wrong_stream(ShowTime now) { merge_.note_wrong_stream(cadence_.first_from(sample_at(now))); }
 
-  /// See ForeignClock::has_moved().
-  void note_whether_sender_has_moved(bool has_moved) { has_sender_moved_ = has_moved; }
-  bool is_out_of_place() const { return alignment_.is_astray() || has_sender_moved_; }
-
   /// Has its routes report and notice their gaps. Returns when the first that is still waiting will give up.
   ShowTime sweep(ShowTime now);
   void report_stats();
@@ -93,7 +89,6 @@ class MergedStream {
   Merge merge_;
   Cadence cadence_;
   bool is_foreign_;
-  bool has_sender_moved_ = false;
   ShowTime last_late_;  ///< when a copy last came after its deadline
 };
 

@@ -195,7 +195,6 @@ Verdict PacketIntake::take_foreign(Subscription& subscription, Leg leg, const wi
     if (latency_.is_in_doubt(clock_.now() + clock_.renumbering().total)) copy.senders_latency = -1ms;
     offer(subscription, copy, arrived);
   }
-  subscription.merged.note_whether_sender_has_moved(theirs.has_moved());
   if (theirs.is_being_timed()) subscription.sources->note_on_trial(leg, arrived);
   subscription.heard.has_same_last_packet.set(subscription.repacketiser->has_same_last_packet());
   if (!subscription.repacketiser->has_wrong_format(leg)) return Verdict::taken;

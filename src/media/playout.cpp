@@ -369,7 +369,7 @@ void Playout::report_stats() {
   stats.stream = route_.stream.id;
   if (least_margin_ != Duration::max()) stats.margin = std::exchange(least_margin_, Duration::max());
   merge_->describe_skew(stats);
-  stats.out_of_place = whole_->stream.is_out_of_place() && newest_ >= unsettled_;
+  stats.out_of_place = whole_->stream.alignment().is_astray() && newest_ >= unsettled_;
   whole_->stats[part()].publish(stats);
   actions_->route_stats(route_.stream, stats);
 }

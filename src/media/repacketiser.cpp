@@ -177,7 +177,6 @@ bool Repacketiser::bears_out(Leg leg, const wire::RtpPacket& rtp) {
   const bool goes_on = follows(proof, rtp.header);
   const bool has_new_size = rtp.payload.size() != proof.proved_size && !(proof.size_varies && goes_on);
   proof.is_wrong = !proof.is_proved && is_next;
-  if (is_next && !goes_on) clock_.note_break();
   if (!proof.is_proved && is_same_sender && !is_next && !dialect_.is_presumed()) {
     if (passed_over_.size() == kMostPassedOver) passed_over_.erase(passed_over_.begin());
     passed_over_.push_back({leg, proof});
