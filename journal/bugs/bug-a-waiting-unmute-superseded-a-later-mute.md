@@ -12,3 +12,6 @@ A held mute also stays whole while the leader's mailbox has such an unmute behin
 **Cost.** That unmute is superseded as a whole, so it lifts no saved mute on the rack's other outputs. A rack that restarts forgets the order.
 
 **Test.** `Leaderless.AnUnmuteThatHasActedDoesNotLiftALaterMuteThatReachesTheNextLeaderFirst`.
+
+**Again.** A further test lifted a mute of one output in the same way. If both requests ran in one turn, the mute was still held, so its outputs were left out before this rule looked at them.
+The rule now comes first. `Leaderless.NorALaterMuteOfOneOutputThatReachesItInTheSameTurn` shows it.

@@ -103,6 +103,20 @@ TEST_F(Leaderless, AnUnmuteThatHasActedDoesNotLiftALaterMuteThatReachesTheNextLe
   }
 }
 
+TEST_F(Leaderless, NorALaterMuteOfOneOutputThatReachesItInTheSameTurn) {
+  lose_the_store();
+  const Request unmute = request(mute(0));
+  const Request later = request(mute(1, 1));
+  send(unmute);
+  send(later);
+  model.controller().reboot();
+  model.on_tick = [&] { ASSERT_TRUE(is_muted()); };
+  model.run_for(5s);
+  const Reply muted = ask(later, 0s);
+  EXPECT_EQ(ask(unmute).outcome, Outcome::superseded);
+  EXPECT_EQ(outcome_after(5s, muted), Outcome::acknowledged);
+}
+
 TEST_F(Leaderless, AMuteReachesARackThatHasMissedItsNewName) {
   model.node(0).cut = {true, true};
   ask(ApplyShow{model.edited_file([](Plant& plant) { plant.devices[0].name = "side"; })}, 2s);

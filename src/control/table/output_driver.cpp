@@ -144,14 +144,14 @@ bool OutputDriver::is_overtaken(const proto::Op& op, LocalTime accepted) const {
     if (edit.value() != 0) return false;
     mark(unmuted, edit.route().output(), edit.route().count());
   }
-  for (const auto& [request, mute] : early_mutes_) {
-    if (mute.is_held && !is_before(mute, op, accepted)) take_away(unmuted, mute.outputs);
-  }
-  // It has acted with no leader, and a later mute has been saved before it.
+  // It has acted with no leader, and a later mute may have been saved before it.
   if (const auto own = early_mutes_.find({op.request(), op.digest()}); own != early_mutes_.end()) {
     std::vector<bool> rest = unmuted;
     take_away(rest, own->second.muted_since);
     if (rest != unmuted) return true;
+  }
+  for (const auto& [request, mute] : early_mutes_) {
+    if (mute.is_held && !is_before(mute, op, accepted)) take_away(unmuted, mute.outputs);
   }
   return !unmuted.empty() && std::ranges::count(unmuted, true) == 0;
 }
