@@ -60,3 +60,8 @@ In 611000211 a box with only a file was not given the show. Neither is traced fu
 
 With all these mends, a batch from 570002000 was stopped after about 470 nights. Five failed, and none is traced: 570002023 and 570002276 (a latency), 570002170 (a late start),
 570002244 (a box with a foreign disk went on playing its file) and 570002460. The second and third fail at `91d422ea` too.
+
+## The list of seeds
+
+seeds.txt has 59 nights that still fail. These left it because their causes were mended: 6100200, 553000492, 553000517, 901000728, 903000042 and 550001632.
+550000072 passes, though its cause is mended only at the boxes. 580001437, 580002022, 580002162 and 570002460 change a final outcome, and 580000871 loses a rack's part of a scene. None of those is traced.

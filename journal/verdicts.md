@@ -8,7 +8,7 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | KB1 | mended | [fresh-nights](fresh-nights.md); `test_a_controller_on_an_old_store_…` |
 | KB2 | mended | [forced-apply-rested-on-the-store](bugs/bug-forced-apply-rested-on-the-store.md) |
 | KB3 | open in part | Mended unless every running box is blank: [empty-disk-sounds-a-muted-output](bugs/bug-empty-disk-sounds-a-muted-output.md), [blank-rack-boots-first](bugs/bug-blank-rack-boots-first.md) |
-| KB4 | open in part | Mended unless the store is lost between the steps: [half-done-restore-never-ended](bugs/bug-half-done-restore-never-ended.md) |
+| KB4 | open in part | Mended unless the store is lost between the steps. No fix was tried for that: [half-done-restore-never-ended](bugs/bug-half-done-restore-never-ended.md) |
 | KB5 | not reproduced | Their tests of `c984229` pass unchanged: [no-copy-survives](no-copy-survives.md) |
 | KB6 | open in part | An alarm if both copies are empty: [table-is-lost-without-a-word](bugs/bug-table-is-lost-without-a-word.md), [no-copy-survives](no-copy-survives.md) |
 | KB7 | mended | [files-and-programs](files-and-programs.md) |
@@ -23,7 +23,7 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | KB16 | open in part | As KB3 for an empty disk. An old one has an expected failure: [receiver-limits](receiver-limits.md) |
 | KB17 | mended | [files-and-programs](files-and-programs.md) |
 | KB18 | mended | [apply-was-acknowledged-at-a-removed-rack](bugs/bug-apply-was-acknowledged-at-a-removed-rack.md), [starting-rack-sounded-a-swaps-old-route](bugs/bug-starting-rack-sounded-a-swaps-old-route.md) |
-| KB19 | open in part | A receiver that heard the move marks it: [foreign-move-has-no-mark](bugs/bug-foreign-move-has-no-mark.md) |
+| KB19 | open | A mark gave false alarms, and was undone: [foreign-move-has-no-mark](bugs/bug-foreign-move-has-no-mark.md) |
 | KB20 | open in part | Mended unless every device that knows has restarted: [missed-latency-echoes-for-ever](bugs/bug-missed-latency-echoes-for-ever.md) |
 | KB21 | open | Argued again, and no fix was built: [look-alikes](look-alikes.md) |
 | KB22 | open | A common course without a quorum did not help: [look-alikes](look-alikes.md) |
@@ -340,11 +340,19 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | `leaderless-unmute-revives-an-old-mute` | mended | [an-unmute-revived-an-old-mute](bugs/bug-an-unmute-revived-an-old-mute.md) |
 | `waiting-unmute-supersedes-a-waiting-mute` | mended | [a-waiting-unmute-superseded-a-later-mute](bugs/bug-a-waiting-unmute-superseded-a-later-mute.md) |
 | `consoles-second-mute-abandons-the-first` | open in part | By reading, an unmute of another rack still ends its tries: [the-consoles-second-mute-ended-its-first](bugs/bug-the-consoles-second-mute-ended-its-first.md) |
+| `requests-for-an-unheard-rack-undo-the-standbys-work` | mended | [requests-for-an-unheard-rack-undid-later-work](bugs/bug-requests-for-an-unheard-rack-undid-later-work.md) |
+| `one-used-rack-keeps-a-new-plant-silent` | mended | [one-used-rack-kept-a-new-plant-silent](bugs/bug-one-used-rack-kept-a-new-plant-silent.md) |
+| `foreign-hiccup-fails-the-show-for-ever` | mended | By undoing the fix that made it: [foreign-hiccup-fails-the-show](bugs/bug-foreign-hiccup-fails-the-show.md) |
+| `unjoined-jack-backup-silences-the-pa` | mended | [unjoined-backup-silences-the-pa](bugs/bug-unjoined-backup-silences-the-pa.md) |
+| `waiting-unmute-lifts-a-later-mute-of-one-output` | mended | [a-waiting-unmute-superseded-a-later-mute](bugs/bug-a-waiting-unmute-superseded-a-later-mute.md) |
 
 ## Leads
 
 None of these has a case. [The swarm's page](mixed-nights-traced.md) has its open nights.
 
+- [The checker's rule for names in a fork](bugs/bug-checker-read-a-name-by-the-other-side-of-a-fork.md) is laxer, with no planted violation and no second reader.
+- Two of 20 large lists of scenes, asked at once, got 503. Clearing the `output` alarm after a card is replaced may cost sound.
+- `--edits --stores --mixed` 611000060 passes at `91d422ea`, whose crew did more, and now leaves an apply pending.
 - With over 384 answers held, the oldest is given early, as `pending`. That may break N100.
 - The promise check's `day-sqlite known 881009` asks for a file that its rig was not started with.
 - After two boxes exchange nodes, one may take over 1 s to attach. After a swap of names, a restarted controller with no quorum mutes the wrong rack of `f7a7247f`.

@@ -239,3 +239,5 @@ add_test(NAME TheSwarmFound.TheWitnessReadsAStreamsSourceAddress
 add_test(NAME TheSwarmFound.ARenamedSwitchThatAResetDroppedKeepsItsCables
          COMMAND swarm --edits --stores --forks --first 8000057 --seeds 1)
 add_test(NAME TheSwarmFound.ReplayedChallengesDoNotMultiply COMMAND swarm --first 9000125 --seeds 1)
+add_test(NAME TheSwarmFound.AForcedChangeOfLatencyComesInTime COMMAND swarm --mixed --first 580000806 --seeds 1)
+add_test(NAME TheSwarmFound.AForcedApplyKeepsNoRouteWaiting COMMAND swarm --mixed --first 580000866 --seeds 1)

@@ -232,6 +232,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-checker-drops-an-armed-delays-route](bug-checker-drops-an-armed-delays-route.md) | The checker called a route wrong that an armed delay had rightly kept |
 | [bug-checker-gives-a-waiting-recall-a-later-scene](bug-checker-gives-a-waiting-recall-a-later-scene.md) | The checker expected a waiting recall to play a later save of its scene |
 | [bug-checker-ignores-a-pending-show](bug-checker-ignores-a-pending-show.md) | The checker blamed a receiver whose controller was waiting for a pending apply |
+| [bug-checker-read-a-name-by-the-other-side-of-a-fork](bug-checker-read-a-name-by-the-other-side-of-a-fork.md) | The checker read a name by the other side of a fork |
 | [bug-command-followed-a-standby-back-to-itself](bug-command-followed-a-standby-back-to-itself.md) | A command followed a standby's redirection back to that standby |
 | [bug-command-never-asked-the-named-leader](bug-command-never-asked-the-named-leader.md) | A command never asked a leader that `--controller` named |
 | [bug-command-with-an-id-sends-no-ticket](bug-command-with-an-id-sends-no-ticket.md) | A command with `--id` sent no ticket |
@@ -306,7 +307,9 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-first-sound-skips-the-agreement](bug-first-sound-skips-the-agreement.md) | Outputs began apart when a poor grandmaster was first reached |
 | [bug-first-wait-not-noticed-before-a-kill](bug-first-wait-not-noticed-before-a-kill.md) | A route's first wait was not reported if the power went just after it |
 | [bug-forced-apply-rested-on-the-store](bug-forced-apply-rested-on-the-store.md) | An apply with `--switched-off` was acknowledged though only the store had it, and forked the show |
-| [bug-foreign-move-has-no-mark](bug-foreign-move-has-no-mark.md) | A foreign sender that moved its offset a little played early or late with no mark |
+| [bug-forced-apply-was-held-back](bug-forced-apply-was-held-back.md) | An apply with `--switched-off` reached a healthy plant late |
+| [bug-foreign-hiccup-fails-the-show](bug-foreign-hiccup-fails-the-show.md) | One hiccup of a foreign sender left the show failing |
+| [bug-foreign-move-has-no-mark](bug-foreign-move-has-no-mark.md) | A foreign sender that moved its offset a little played early or late with no mark (open) |
 | [bug-foreign-near-offset-never-followed](bug-foreign-near-offset-never-followed.md) | A foreign sender that restarted with an offset under 1 s away was never followed |
 | [bug-foreign-never-returns-to-its-own-offset](bug-foreign-never-returns-to-its-own-offset.md) | A receiver that had followed a near offset never went back to its route's own |
 | [bug-foreign-rate-found-late-or-never](bug-foreign-rate-found-late-or-never.md) | A foreign sender at another rate sounded for 2 s, or for ever if it was under 40% fast |
@@ -482,6 +485,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-one-legs-ssrc-silences-both](bug-one-legs-ssrc-silences-both.md) | A foreign stream fell silent when one leg changed its SSRC |
 | [bug-one-old-disk-reverts-a-new-plant](bug-one-old-disk-reverts-a-new-plant.md) | One old disk took a new plant back to an old show |
 | [bug-one-request-freezes-the-controller](bug-one-request-freezes-the-controller.md) | A guest's gains froze the controller, and then looped its watchdog |
+| [bug-one-used-rack-kept-a-new-plant-silent](bug-one-used-rack-kept-a-new-plant-silent.md) | One rack with the last show's disk kept a new plant silent |
 | [bug-only-voter-founds-a-second-time](bug-only-voter-founds-a-second-time.md) | A grandmaster that was the only voter forced a new time on a playing plant |
 | [bug-open-succeeds-without-a-device](bug-open-succeeds-without-a-device.md) | corvane_open() gave a device that could not start |
 | [bug-opposite-delays-pass-as-wander](bug-opposite-delays-pass-as-wander.md) | Two delays that pass in opposite directions give a false lock |
@@ -570,6 +574,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-replacement-goes-by-its-routes](bug-replacement-goes-by-its-routes.md) | `box replace` had the wrong word, for reasons that were not the spare's |
 | [bug-replayed-follow-ups-cost-the-lock](bug-replayed-follow-ups-cost-the-lock.md) | Replayed timing cost the lock behind transparent switches |
 | [bug-replugged-card-under-jack](bug-replugged-card-under-jack.md) | A card that was replugged under a running JACK server stayed silent |
+| [bug-requests-for-an-unheard-rack-undid-later-work](bug-requests-for-an-unheard-rack-undid-later-work.md) | Old requests for a rack that the leader had never heard undid the standby's work |
 | [bug-requests-that-stayed-pending](bug-requests-that-stayed-pending.md) | Requests stayed pending after every fault had ended |
 | [bug-requests-wait-for-a-box-with-a-retired-key](bug-requests-wait-for-a-box-with-a-retired-key.md) | Requests waited for ever for a removed box whose key had been retired |
 | [bug-restart-acknowledges-a-one-legged-spare](bug-restart-acknowledges-a-one-legged-spare.md) | A restart of the controller acknowledged a spare whose route had never arrived on blue |
@@ -722,6 +727,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-uneven-foreign-packets-lost-in-turns](bug-uneven-foreign-packets-lost-in-turns.md) | A foreign stream of uneven packets lost samples that one network had delivered |
 | [bug-unheard-controller-lists-an-old-show](bug-unheard-controller-lists-an-old-show.md) | A controller that had heard no node listed an old show as the show |
 | [bug-unheard-leaders-outbid-each-other](bug-unheard-leaders-outbid-each-other.md) | Two leaders that shared no network outbid each other 110 times a second, with no alarm |
+| [bug-unjoined-backup-silences-the-pa](bug-unjoined-backup-silences-the-pa.md) | A backup desk with unjoined JACK ports silenced an output that sounded |
 | [bug-unlisted-clock-was-believed](bug-unlisted-clock-was-believed.md) | A lock was 344 µs out, by way of a clock that the show did not list |
 | [bug-unmute-after-a-revert-sounds-the-backup](bug-unmute-after-a-revert-sounds-the-backup.md) | An unmute after a revert sounded the backup source |
 | [bug-unmute-sounds-a-moved-streams-old-sender](bug-unmute-sounds-a-moved-streams-old-sender.md) | An unmute sounded the old sender of a stream that an apply had moved |

@@ -236,7 +236,8 @@ bool ShowLeader::is_untried() const {
 
 /// Another store may have refused a forced apply that no box has. Only the keepers would know.
 std::optional<Register::Fetch> ShowLeader::unread_value(LocalTime now) const {
-  if (!is_untried()) return std::nullopt;
+  const auto keeps_it = [&](const auto& each) { return id_of(each.second.report.keeper().value().version()) == id(); };
+  if (!is_untried() || std::ranges::any_of(boxes_.all(), keeps_it)) return std::nullopt;
   for (const auto& [holder, box] : boxes_.all()) {
     const proto::CopyId& value = box.report.keeper().value();
     const ShowId version = id_of(value.version());
