@@ -12,3 +12,7 @@ Otherwise a quorum removes its old id and adds a new one. Founding by any two wa
 **Cost.** The first start needs all three machines, and `curl`. A disk that is put back from an old image is not noticed.
 
 **Test.** `test_deploy_restarts.py`.
+
+**A race in that fix.** `test_two_empty_members_of_etcd_join_the_third_as_the_manual_says` failed once beside a swarm: an empty member started under its founding id.
+By reading, the peer that it asked had just restarted, and lists the founders while it replays its log. A member now asks again, after the peer is healthy or a second later.
+That narrows the race, and a replay of over a second could still lose it. No test forces it.

@@ -77,10 +77,15 @@ join_through() {
     sed "\\|//$host:|s/^[0-9]*/$name/" | paste -sd,)
   export ETCD_INITIAL_CLUSTER_STATE=existing
 }
+# A peer that has just restarted lists the founders for a moment, as it replays its log. So it is asked twice.
 may_start() {
-  is_new_to_all && return
+  is_new_to_all && sleep 1 && is_new_to_all && return
   for peer in $peers; do
-    if is_new_to "$peer"; then request "https://$peer:$port/health" >/dev/null; else join_through "$peer"; fi && return
+    if is_new_to "$peer"; then
+      request "https://$peer:$port/health" >/dev/null && is_new_to "$peer"
+    else
+      join_through "$peer"
+    fi && return
   done
 }
 
