@@ -65,3 +65,27 @@ With all these mends, a batch from 570002000 was stopped after about 470 nights.
 
 seeds.txt has 59 nights that still fail. These left it because their causes were mended: 6100200, 553000492, 553000517, 901000728, 903000042 and 550001632.
 550000072 passes, though its cause is mended only at the boxes. 580001437, 580002022, 580002162 and 570002460 change a final outcome, and 580000871 loses a rack's part of a scene. None of those is traced.
+
+## Two thousand more
+
+`--mixed` from 581000000, with the code of `18fb1ddc`, each run once: 17 failed. None is traced, or in seeds.txt.
+
+| Seed | First complaint |
+|---|---|
+| 581000169 | play: amp-5 output 2 (main) ran a route that nobody asked for, or that had been taken away |
+| 581000379 | ack: all was healed, but a request was still pending |
+| 581000488 | election: gm-1 had not taken over, 2.00 s after the grandmaster failed |
+| 581000699 | ack: all was healed, but a request was still pending |
+| 581000709 | keep: controller has other labels than request 72 should have left |
+| 581000736 | ack: all was healed, but a request was still pending |
+| 581001146 | ack: all was healed, but a request was still pending |
+| 581001199 | ack: all was healed, but a request was still pending |
+| 581001276 | gaps: a-box-259691 output 1 (mix-a) fell silent with no route to report the gap |
+| 581001426 | status: amp-2 said locked 3.39 s after losing every source |
+| 581001509 | play: new-box-156316 output 1 (mix-b) 755 packets owed, but the route was not running |
+| 581001534 | play: amp-4 output 1 (mix-a) ran a route that nobody asked for, or that had been taken away |
+| 581001599 | play: amp-4 output 1 (spare) 192 packets owed, but the route was not running |
+| 581001812 | ack: all was healed, but a request was still pending |
+| 581001892 | ack: all was healed, but a request was still pending |
+| 581001922 | ack: all was healed, but a request was still pending |
+| 581001942 | election: gm-2 had not taken over, 2.00 s after the grandmaster failed |
