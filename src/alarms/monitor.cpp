@@ -30,14 +30,26 @@ RouteCensus census_of(std::span<const Trace> traces) {
   return census;
 }
 
-Alarm deafness(const show::Show& show, NodeId home) {
+bool has_trouble(const Survey& survey, control::Trouble::Kind kind) {
+  return std::ranges::count(survey.troubles, kind, &control::Trouble::kind) > 0;
+}
+
+const char* advice_on_deafness(const Survey& survey) {
+  if (has_trouble(survey, control::Trouble::Kind::wrong_key))
+    return "Messages come, but with another key. Check its key file.";
+  if (has_trouble(survey, control::Trouble::Kind::other_show))
+    return "Messages come, but of another show. Check its show file and its store.";
+  return "Check its two cables and their switches.";
+}
+
+Alarm deafness(const show::Show& show, NodeId home, const Survey& survey) {
   const show::Node& node = show.nodes[home];
   return {node.name,
           Cause::node_lost,
           Severity::failing,
           node.name + " hears nothing on either network",
           "The show may be playing, but it can be neither seen nor patched.",
-          "Check its two cables and their switches.",
+          advice_on_deafness(survey),
           {},
           node.ports,
           {home}};
@@ -78,10 +90,10 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
   if (std::ranges::all_of(survey.notices, [&](const control::Notice& it) {
         return it.node >= show_.nodes.size() || hearsay.is_quiet(it.node);
       })) {
-    std::vector<Alarm> findings{deafness(show_, home_)};
+    std::vector<Alarm> findings;
+    // The boxes of another show are heard, but send no status as nodes of this one.
+    if (!has_trouble(survey, control::Trouble::Kind::wrong_file)) findings.push_back(deafness(show_, home_, survey));
     find_control_trouble(show_, survey, findings);
-    if (std::ranges::count(survey.troubles, control::Trouble::Kind::wrong_key, &control::Trouble::kind) > 0)
-      findings.front().advice = "Messages come, but with another key. Check its key file.";
     assessment_ = {.at = now, .verdict = assessment_.verdict, .alarms = board_.post(findings, now, changes, true)};
     return Verdict::unknown;
   }

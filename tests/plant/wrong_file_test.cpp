@@ -1,4 +1,5 @@
 // A controller with an empty store and another show's file, among boxes that have only their disks.
+#include "alarms/monitor.hpp"
 #include "patch_files/running_plant.hpp"
 
 namespace corvane::patch_files::test {
@@ -50,6 +51,24 @@ TEST_F(AnotherShowsFile, LeavesTheBoxesTheirShow) {
   EXPECT_THAT(apply(show_named("Tour")), IsAcknowledged());
 }
 
+TEST_F(AnotherShowsFile, IsBlamedAndTheControllersCablesOnlyOnceTheyAreCut) {
+  const show::Show file = show_named("Second leg");
+  alarms::Monitor monitor(file, show::find_node(file, "control").value());
+  Duration now{};
+  const auto causes = [&] {
+    for (const Duration end = now + 15s; now < end; now += alarms::kSurveyInterval) {
+      model.run_for(alarms::kSurveyInterval);
+      monitor.observe(alarms::Survey::of(desk()), now);
+    }
+    std::set<alarms::Cause> found;
+    for (const alarms::Alarm& alarm : monitor.assessment().alarms) found.insert(alarm.cause);
+    return found;
+  };
+  EXPECT_THAT(causes(), testing::ElementsAre(alarms::Cause::other_show));
+  model.controller().cut = {true, true};
+  EXPECT_THAT(causes(), testing::Contains(alarms::Cause::node_lost));
+}
+
 TEST_F(AnotherShowsFile, TakesThemOnceTheCrewSaysSo) {
   const control::Request patch{"patch", "crew", control::Patch{{{control::Verb::remove, "a"}}}};
   EXPECT_THAT(desk().submit(patch).reason, testing::HasSubstr("`corvane show keep`"));
@@ -70,6 +89,15 @@ TEST_F(AnotherShowsFile, LeavesThemTheirShowIfOnlyHalfAreBlank) {
   model.node(1).power_off();
   start_with_blank_boxes(1);
   EXPECT_EQ(model.node(2).box.value().settings()->show_name, "Tour");
+}
+
+TEST(AnotherShowsStore, IsBlamedAndNotTheControllersCables) {
+  const show::Show file = show_named("Second leg");
+  alarms::Monitor monitor(file, show::find_node(file, "control").value());
+  alarms::Survey survey{.troubles = {{control::Trouble::Kind::other_show, {}, 1}}};
+  survey.leadership.leading = true;
+  for (Duration now{}; now < 5s; now += alarms::kSurveyInterval) monitor.observe(survey, now);
+  EXPECT_THAT(monitor.assessment().alarms.at(0).advice, testing::HasSubstr("its show file and its store"));
 }
 
 }  // namespace
