@@ -104,18 +104,19 @@ Result<Forecast> what_if(std::span<const std::string> words, const show::Show& s
   return forecast;
 }
 
-std::optional<std::string> note_on_etcd(const Forecast& forecast, std::size_t members, std::size_t answering) {
+void allow_for_etcd(Forecast& forecast, std::size_t members, std::size_t answering) {
   const std::size_t quorum = members / 2 + 1;
-  if (members == 0 || forecast.stopped_hosts == 0 || answering >= quorum + forecast.stopped_hosts) return std::nullopt;
-  return fmt::format(
-      "Members of etcd that answer: {} of {}. If this stops {} of them, no controller could lead or patch.", answering,
-      members, std::max(answering, quorum) - quorum + 1);
+  if (members == 0 || forecast.stopped_hosts == 0 || answering >= quorum + forecast.stopped_hosts) return;
+  forecast.may_end_etcds_quorum = answering < members;
+  forecast.notes.push_back(
+      fmt::format("Members of etcd that answer: {} of {}. If this stops {} of them, no controller could lead or patch.",
+                  answering, members, std::max(answering, quorum) - quorum + 1));
 }
 
 Verdict verdict_on(const Forecast& forecast) {
   const auto any = [&](auto... outcomes) { return (count(forecast, outcomes) + ...) > 0; };
   if (any(RouteOutcome::silent, RouteOutcome::gaps, ClockOutcome::unlocked)) return Verdict::failing;
-  if (any(RouteOutcome::uncertain, ClockOutcome::uncertain)) return Verdict::unknown;
+  if (any(RouteOutcome::uncertain, ClockOutcome::uncertain) || forecast.may_end_etcds_quorum) return Verdict::unknown;
   return forecast.routes.empty() && forecast.clocks.empty() ? Verdict::protected_ : Verdict::unprotected;
 }
 

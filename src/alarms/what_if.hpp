@@ -36,6 +36,7 @@ struct Forecast {
   std::vector<ClockForecast> clocks;
   std::vector<std::string> notes;
   std::size_t stopped_hosts = 0;
+  bool may_end_etcds_quorum = false;  ///< which has lost a member already
 };
 
 /// `words` are those of `corvane fault`, for one fault or several. `survey` is the last that `monitor` observed.
@@ -43,7 +44,7 @@ Result<Forecast> what_if(std::span<const std::string> words, const show::Show& s
                          const Survey& survey);
 
 /// The show does not say which machines run etcd, so any host may. `answering` of its `members` are up.
-std::optional<std::string> note_on_etcd(const Forecast& forecast, std::size_t members, std::size_t answering);
+void allow_for_etcd(Forecast& forecast, std::size_t members, std::size_t answering);
 
 /// The worst that the faults would add.
 Verdict verdict_on(const Forecast& forecast);

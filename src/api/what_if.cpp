@@ -66,7 +66,7 @@ void answer(Service& service, const Call& call, const std::vector<std::string>& 
     return call.refuse(503, "the controller has not heard enough of the plant to say; try again");
   const std::map<std::string, bool> members = service.etcd_members();
   const auto answering = std::ranges::count_if(members, [](const auto& it) { return it.second; });
-  if (const auto note = note_on_etcd(*forecast, members.size(), answering)) forecast->notes.push_back(*note);
+  allow_for_etcd(*forecast, members.size(), answering);
   call.answer(view_of(service.show, *forecast));
 }
 
