@@ -48,7 +48,8 @@ need_curl() { command -v curl >/dev/null || { echo "install curl, which this mem
 # A scratch etcd answers /health on the peer port, which no member does.
 announce_empty_disk() {
   rm -rf "$STATE_DIRECTORY/scratch"
-  exec env -i "$(command -v etcd)" --data-dir "$STATE_DIRECTORY/scratch" --heartbeat-interval 20 --election-timeout 100 \
+  exec env -i ${ETCD_UNSUPPORTED_ARCH:+"ETCD_UNSUPPORTED_ARCH=$ETCD_UNSUPPORTED_ARCH"} \
+    "$(command -v etcd)" --data-dir "$STATE_DIRECTORY/scratch" --heartbeat-interval 20 --election-timeout 100 \
     --listen-client-urls "https://$own:$peer_port" --advertise-client-urls "https://$host:$peer_port" \
     --client-cert-auth --trusted-ca-file "$authority" --cert-file "$certificate" --key-file "$key" \
     --listen-peer-urls https://127.0.0.1:0 --logger zap --log-level fatal \
