@@ -11,6 +11,7 @@ from namespaces import open_hall
 from pace import CONTENT
 from product import CORVANE, REPOSITORY, as_file
 from sound import assert_unbroken, await_more_sound, await_sound, read_so_far, write_noise
+from test_successor_clients import is_open, should
 
 UNPROTECTED = 3
 CLUB = REPOSITORY / "shows" / "club.toml"
@@ -169,13 +170,15 @@ def test_a_reused_name_is_refused_in_a_new_folder_with_a_plants_keys(tmp_path):
     deployed(tmp_path, with_amplifiers(tmp_path, 'name = "fill", box = "hired"', renamed), racks)
 
 
-@pytest.mark.xfail(strict=True, reason="only the first folder records the rename")
+@is_open
 def test_a_new_folder_knows_a_rename_that_has_left_the_file(tmp_path):
     deployed(tmp_path, with_amplifiers(tmp_path, 'name = "fill"'), racks_for("fill"))
     deployed(tmp_path, with_amplifiers(tmp_path, 'name = "side", was = "fill"'), racks_for("side"))
     (tmp_path / "new/out").mkdir(parents=True)
     shutil.copy(tmp_path / "out/show.key", tmp_path / "new/out")
-    assert deploy(tmp_path / "new", with_amplifiers(tmp_path, 'name = "side"', 'name = "fill"'), racks_for("side", "fill")).returncode == 2
+    done = deploy(tmp_path / "new", with_amplifiers(tmp_path, 'name = "side"', 'name = "fill"'), racks_for("side", "fill"))
+    should(done.returncode != 0, done.stdout)
+    assert done.returncode == 2
 
 
 @pytest.mark.parametrize("staying", [("left", "right"), ("left",)])
@@ -185,6 +188,16 @@ def test_an_old_swap_moves_no_box_in_a_folder_that_lists_no_former_names(tmp_pat
     for _ in range(2):
         deployed(tmp_path, with_amplifiers(tmp_path, *map(nodes.get, staying)), racks_for(*staying))
         assert tuple(settings_on(tmp_path, f"rack-{n}")["name"] for n in range(len(staying))) == staying
+
+
+def test_a_new_member_of_etcd_is_allowed_its_processor_and_takes_no_other_setting(tmp_path):
+    write_noise(tmp_path / "music.wav")
+    deployed(tmp_path, as_file(SHOW, tmp_path / "show.toml"), MACHINES)
+    for name, line in ("etcd", "env"), ("curl", "exit 7"), ("getent", "exit 2"):
+        as_file(f"#!/bin/sh\n{line}\n", tmp_path / name).chmod(0o755)
+    settings = {"PATH": f"{tmp_path}:/usr/bin:/bin", "STATE_DIRECTORY": tmp_path, "ETCD_UNSUPPORTED_ARCH": "arm64", "ETCD_NAME": "other"}
+    done = subprocess.run(tmp_path / "out/a/etc/corvane/etcd", env=settings, capture_output=True, text=True)
+    assert [line for line in done.stdout.splitlines() if line.startswith("ETCD_")] == ["ETCD_UNSUPPORTED_ARCH=arm64"]
 
 
 def test_a_cards_name_reaches_its_rack_as_it_was_written(tmp_path):

@@ -8,7 +8,7 @@ from namespaces import open_hall
 from product import as_file, rehearse
 from sound import RATE
 from test_limits import night, records
-from test_successor_clients import StillOpen
+from test_successor_clients import is_open, should
 from test_takes import ACKNOWLEDGED, Studio, present_sample
 
 SHOW = """name = "Gig"
@@ -22,13 +22,6 @@ route = [{ stream = "mix", to = ["amp", "wedge"] }]
 PACKET_SAMPLES = 48
 NO_CONTROLLER = '{ at = "4s", do = "power-off", node = "control" }'
 RESTART = '{ at = "5s", for = "0.3s", do = "power-off", node = "amp" }'
-
-is_open = pytest.mark.xfail(reason="an open bug", strict=True, raises=StillOpen)
-
-
-def should(holds, seen):
-    if not holds:
-        raise StillOpen(seen)
 
 
 def played(run, from_s=0, output=0):
@@ -70,6 +63,15 @@ def test_a_rack_on_an_old_disk_plays_no_route_that_was_removed(tmp_path):
                 RESTART.replace(" }", ', disk = "older" }'))
     run.assert_holds("ack")
     should(not played(run, 5.3), len(played(run, 5.3)))
+
+
+@is_open
+def test_a_rack_on_an_old_disk_keeps_an_outputs_mute(tmp_path):
+    run = night(tmp_path, SHOW, 8, '{ at = "3s", do = "set-outputs", node = "amp", muted = true }', NO_CONTROLLER,
+                RESTART.replace(" }", ', disk = "older" }'))
+    run.assert_holds("ack")
+    muted, since = (records(run, "amp", "level", from_s) for from_s in (3, 5.3))
+    should(not played(run, 5.3) or muted[0][2:4] in (row[2:4] for row in since), since)
 
 
 @is_open

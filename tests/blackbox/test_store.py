@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from live import eventually, process_state, rig_module
 from patching import add, patchable, playing, remove
+from test_successor_clients import is_open, should
 
 pytestmark = rig_module("store")
 
@@ -108,15 +109,33 @@ def small_disk(tmp_path):
     return small, under
 
 
-def test_a_controller_that_restarts_on_a_full_disk_blames_that_for_an_unconfirmed_backup(tmp_path, small_disk):
+@pytest.fixture
+def restarted_on_a_full_disk(tmp_path, small_disk):
     small, under = small_disk
     with patchable(tmp_path, "--store", small / "control.db", under=under) as (plant, api):
         with pytest.raises(OSError, match="No space"):
             Path(f"/proc/{plant.launcher.pid}/root{small}/ballast").write_bytes(bytes(4 << 20))
+        earlier = plant.node("control")["process"]
         plant.fault("power-off", "node=control", "for=100ms")
-        for words in (("backup", tmp_path / "backup"), ("route", "export")):
-            eventually(lambda: "the disk is full, so it cannot confirm" in plant.ask(*words, "--wait", 0).stderr, 30)
-        assert plant.ask("backup", tmp_path / "backup", "--unconfirmed", "--wait", 300).returncode == 0
+        eventually(lambda: process_state(earlier) is None)
+        yield plant
+
+
+def test_a_controller_that_restarts_on_a_full_disk_blames_that_for_an_unconfirmed_backup(tmp_path, restarted_on_a_full_disk):
+    plant = restarted_on_a_full_disk
+    for words in (("backup", tmp_path / "backup"), ("route", "export")):
+        eventually(lambda: "the disk is full, so it cannot confirm" in plant.ask(*words, "--wait", 0).stderr, 30)
+    assert plant.ask("backup", tmp_path / "backup", "--unconfirmed", "--wait", 300).returncode == 0
+
+
+@is_open
+def test_a_controller_that_restarts_on_a_full_disk_gives_a_backup(tmp_path, restarted_on_a_full_disk):
+    def answer():
+        done = restarted_on_a_full_disk.ask("backup", tmp_path / "backup", "--wait", 0)
+        return (done.returncode == 0 or "the disk is full, so it cannot confirm" in done.stderr) and done
+
+    done = eventually(answer, 30)
+    should(done.returncode == 0, done.stderr)
 
 
 def test_a_full_disk_acknowledges_nothing_says_so_and_recovers_by_itself(tmp_path, small_disk):

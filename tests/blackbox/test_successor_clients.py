@@ -110,17 +110,24 @@ def test_an_early_cue_follows_the_patch_there_and_back(pair):
         leader.program.await_that(lambda: len(armed := leader.armed()) == 1 and armed != before)
 
 
-@at_paces("deadlines")
-@pytest.mark.parametrize("by", ["route", "show"])
-def test_narrow_activations_that_are_far_ahead_leave_room_for_a_patch(hall, by):
-    gear = GEAR.replace("outputs = 8", 'outputs = 72, link = { rate = "100M" }')
-    streams = MUSIC + ', { name = "band-{1..9}", from = "box", channels = 8 }'
-    routes = '{ stream = "music", to = "amp" }'
-    plant = EditedPlant(hall, streams, routes, gear)
-    leader, _ = leader_and_standby(plant)
+THIN_GEAR = GEAR.replace("outputs = 8", 'outputs = 72, link = { rate = "100M" }')
+BANDS = MUSIC + ', { name = "band-{1..9}", from = "box", channels = 8 }'
+ROUTE = '{ stream = "music", to = "amp" }'
+
+
+def with_a_link_full_of_cues(hall):
+    plant = EditedPlant(hall, BANDS, ROUTE, THIN_GEAR)
+    leader, standby = leader_and_standby(plant)
     leader.program.await_that(lambda: "A second controller is running" in str(leader.get("health")))
     for number in range(1, 9):
         assert leader.schedule(8 * number + 1, 3600, f"band-{number}") == 202
+    return plant, leader, standby
+
+
+@at_paces("deadlines")
+@pytest.mark.parametrize("by", ["route", "show"])
+def test_narrow_activations_that_are_far_ahead_leave_room_for_a_patch(hall, by):
+    plant, leader, _ = with_a_link_full_of_cues(hall)
     armed = leader.armed()
 
     edits = [{"action": "add", "stream": f"band-{n}", "receiver": "amp", "output": n, "channels": 1} for n in range(1, 10)]
@@ -128,7 +135,7 @@ def test_narrow_activations_that_are_far_ahead_leave_room_for_a_patch(hall, by):
     leader.program.await_that(lambda: "would carry" in leader.machine.run("curl", "-s", "-d", body, f"http://{API}/api/v1/routes").stdout)
     leader.program.await_that(lambda: len(set(leader.armed()) - set(armed)) >= len(armed))
 
-    wider = plant.write("wider.toml", streams, routes + ', { stream = "band-9", to = "amp", output = 3, channels = 1 }', gear)
+    wider = plant.write("wider.toml", BANDS, ROUTE + ', { stream = "band-9", to = "amp", output = 3, channels = 1 }', THIN_GEAR)
     words = ("add", "band-9:1", "amp:3", "--wait", "1") if by == "route" else ("apply", wider)
     done = leader.machine.run(CORVANE, by, *words, "--controller", API)
     assert "band-9" in str(leader.get("routes")), done.stdout + done.stderr
@@ -138,7 +145,15 @@ class StillOpen(Exception):
     pass
 
 
-@pytest.mark.xfail(reason="an open bug", strict=True, raises=StillOpen)
+is_open = pytest.mark.xfail(reason="an open bug", strict=True, raises=StillOpen)
+
+
+def should(holds, seen):
+    if not holds:
+        raise StillOpen(seen)
+
+
+@is_open
 @at_paces("deadlines")
 def test_a_successor_knows_of_a_wide_activation_that_is_far_ahead(pair):
     leader, standby = pair
@@ -147,3 +162,26 @@ def test_a_successor_knows_of_a_wide_activation_that_is_far_ahead(pair):
     standby.program.await_that(standby.has_heard_all)
     if standby.stage(7, {"master_enable": False}) == 200:
         raise StillOpen
+
+
+@is_open
+@at_paces("deadlines")
+def test_a_successor_knows_what_was_staged(pair):
+    leader, standby = pair
+    assert leader.stage(3, {"master_enable": True}) == 200
+    leader.program.interrupt()
+    standby.program.await_that(standby.has_heard_all)
+    _, staged = standby.send(f"{CONNECTION}/single/receivers/{standby.id_of('receivers', 'amp:3')}/staged")
+    should(staged["master_enable"], staged)
+
+
+@is_open
+@at_paces("deadlines")
+def test_a_successor_makes_room_for_a_patch_among_activations_that_are_far_ahead(hall):
+    _, leader, standby = with_a_link_full_of_cues(hall)
+    armed = leader.program.await_that(lambda: len(armed := leader.armed()) == 8 and armed)
+    leader.program.interrupt()
+    standby.program.await_that(lambda: standby.has_heard_all() and standby.armed() == armed)
+    done = standby.machine.run(CORVANE, "route", "add", "band-9:1", "amp:3", "--wait", hall.pace.limit(30), "--controller", API)
+    should("would carry" not in done.stdout + done.stderr, done)
+    assert "band-9" in str(standby.get("routes"))

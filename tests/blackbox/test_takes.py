@@ -18,6 +18,7 @@ from namespaces import open_hall
 from product import CORVANE, as_file
 from sound import RATE, TAI_AHEAD_S, write_noise
 from stock_clocks import start_ptp4l
+from test_successor_clients import is_open, should
 
 SHOW = """
 name = "Virtual soundcheck"
@@ -218,26 +219,43 @@ def test_files_that_a_cold_start_at_an_earlier_time_has_silenced_are_called_stop
         assert studio.change("playback", "play")["playback"] == "playing"
 
 
+def jump_while_one_deck_is_off(hall, studio, jump, controller_returns=True):
+    controller, grandmaster, _, second_deck = studio.nodes
+    # A sender that was told late doubts its own time for 10 s.
+    told = studio.state()["now_sample"]
+    studio.recorder.await_that(lambda: studio.state()["now_sample"] > told + 12 * RATE)
+    hall.ip(*(f"link set dev deck-1-{leg} down" for leg in ("red", "blue")))
+    kill(controller, grandmaster, second_deck, studio.recorder)
+    error = f"--error-seconds={jump + 3}"
+    grandmaster = studio.machines["gm"].start_node("grandmaster", studio.show, error)
+    studio.machines["deck-2"].start_node("device", studio.show, "--disk", hall.folder / "deck-2", error)
+    if controller_returns:
+        studio.machines["control"].start_node("controller", studio.show, "--store", hall.folder / "db", "--api", API)
+    studio.start_recorder()
+    grandmaster.await_line("clock locked")
+    hall.ip(*(f"link set dev deck-1-{leg} up" for leg in ("red", "blue")))
+
+
+def steps_of_the_decks(studio):
+    """For each part of the take from after the jump that ends with both sounding: whether they are in step."""
+    steps = []
+    for part in studio.folder.glob("takes/*.wav"):
+        if part.stat().st_size > 100_000 and first_sample(part) > present_sample():
+            frame = read_take(part)[1][-1]
+            places = np.flatnonzero((studio.long[:, :2] == frame[:2]).all(axis=(1, 2)))
+            if len(places) == 1 and frame[8:].any():
+                steps.append((studio.short[places[0] % len(studio.short)] == frame[8:]).all())
+    return steps
+
+
 @pytest.mark.parametrize("jump", [3600, -3600])
 def test_after_a_jump_of_show_time_the_status_a_seek_and_a_sender_that_was_off_go_by_the_files_that_played_on(tmp_path, jump):
     with open_hall(tmp_path) as hall:
         studio = Studio(hall)
-        controller, grandmaster, _, second_deck = studio.nodes
         # Only a loop is sure to be sounding still, however slow the host is.
         began = studio.change("playback", *(("loop",) if jump > 0 else ("play", "0s")))["from_sample"]
         studio.change("record", "start")
-        # A sender that was told late doubts its own time for 10 s.
-        told = studio.state()["now_sample"]
-        studio.recorder.await_that(lambda: studio.state()["now_sample"] > told + 12 * RATE)
-        hall.ip(*(f"link set dev deck-1-{leg} down" for leg in ("red", "blue")))
-        kill(controller, grandmaster, second_deck, studio.recorder)
-        error = f"--error-seconds={jump + 3}"
-        grandmaster = studio.machines["gm"].start_node("grandmaster", studio.show, error)
-        studio.machines["deck-2"].start_node("device", studio.show, "--disk", tmp_path / "deck-2", error)
-        studio.machines["control"].start_node("controller", studio.show, "--store", tmp_path / "db", "--api", API)
-        studio.start_recorder()
-        grandmaster.await_line("clock locked")
-        hall.ip(*(f"link set dev deck-1-{leg} up" for leg in ("red", "blue")))
+        jump_while_one_deck_is_off(hall, studio, jump)
         studio.recorder.await_that(lambda: jump > 0 or (tmp_path / "deck-1.files").exists())
         studio.recorder.await_that(lambda: abs(studio.state()["from_sample"] - began - (jump + 3) * RATE) < RATE)
         if jump < 0:
@@ -245,16 +263,21 @@ def test_after_a_jump_of_show_time_the_status_a_seek_and_a_sender_that_was_off_g
             assert studio.change("playback", "seek", "5s")["playback"] == "playing"
             return
 
-        def are_in_step():
-            for part in tmp_path.glob("takes/*.wav"):
-                if part.stat().st_size > 100_000:
-                    frame = read_take(part)[1][-1]
-                    places = np.flatnonzero((studio.long[:, :2] == frame[:2]).all(axis=(1, 2)))
-                    if len(places) == 1 and (studio.short[places[0] % len(studio.short)] == frame[8:]).all():
-                        return True
-            return False
+        studio.recorder.await_that(lambda: any(steps_of_the_decks(studio)))
 
-        studio.recorder.await_that(are_in_step)
+
+@is_open
+def test_a_sender_that_missed_a_jump_of_show_time_is_in_step_with_no_controller(tmp_path):
+    with open_hall(tmp_path) as hall:
+        studio = Studio(hall)
+        studio.change("playback", "loop")
+        studio.change("record", "start")
+        jump_while_one_deck_is_off(hall, studio, 3600, controller_returns=False)
+        studio.recorder.await_that(lambda: steps_of_the_decks(studio))
+        part = max(tmp_path.glob("takes/*.wav"), key=first_sample)
+        studio.await_take(part, first_sample(part) + part.stat().st_size // 30 + 8 * RATE)
+        steps = studio.recorder.await_that(lambda: steps_of_the_decks(studio))
+        should(any(steps), steps)
 
 
 def test_a_full_disk_ends_the_take_with_an_alarm_and_the_device_plays_on(tmp_path):

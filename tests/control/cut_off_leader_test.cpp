@@ -35,6 +35,19 @@ TEST_F(ALeaderThatMayHaveARival, HasNoDoubtOfARackThatIsSwitchedOffWhileItLeads)
   EXPECT_FALSE(desk().devices()[0].may_have_more);
 }
 
+// tests/bugs/lost-store-lists-old-names
+TEST_F(AtTheDesk, DISABLED_AnEmptyStoreThatHearsNoKeeperConfirmsNoRouteUnderAnOldName) {
+  model.node(0).cut = {true, true};
+  const Blob file = model.edited_file([](Plant& it) { it.streams[0].source.name = "band"; });
+  CORVANE_ASSERT(ask(ApplyShow{.file = file, .switched_off = {rack(0)}}, 5s).outcome == Outcome::acknowledged);
+  for (const NodeId keeper : {1, 2, 3}) model.node(keeper).cut = {true, true};
+  model.node(0).cut = {};
+  reboot_with(model.controller(), {});
+  model.run_for(5s);
+  const ListedRoute listed = desk().devices().at(0).routes.at(0);
+  EXPECT_TRUE(listed.stream == "band" || listed.standing == Standing::unconfirmed) << listed.stream;
+}
+
 /// The second controller stands by.
 class ALeaderWithARival : public testing::Test {
  protected:
@@ -200,6 +213,27 @@ TEST_P(ALeaderThatNeverHeardARack, DropsWhatWaitedForItIfTheStandbyHasPatchedItS
 }
 
 INSTANTIATE_TEST_SUITE_P(Seconds, ALeaderThatNeverHeardARack, testing::Values(0, 37));
+
+// tests/bugs/jump-back-undoes-an-unheard-standbys-work
+TEST_F(ALeaderWithARival, DISABLED_ThatItNeverHeardUndoesNoneOfItsWorkAfterShowTimeWentBack) {
+  desk(0).submit({"first", "crew", Patch{{add(0, 0, 3)}}});
+  model.run_for(1s);
+  const std::set<NodeId> far{0, model.controller(1).id};
+  model.is_lost = [&](const Model::Datagram& it) { return far.contains(it.from) != far.contains(it.to); };
+  model.refounded_by -= 37s;
+  for (Model::Node* node : {&model.node(0), &model.controller(0), &model.controller(1)}) node->reboot();
+  model.run_for(8s);
+  const Request later{"later", "crew", Patch{{remove(0, 0)}}};
+  CORVANE_ASSERT(desk(0).submit({"early", "crew", Patch{{add(0, 0, 1)}}}).outcome == Outcome::pending);
+  model.run_for(1s);
+  desk(1).submit(later);
+  model.run_for(1s);
+  CORVANE_ASSERT(desk(1).submit(later).outcome == Outcome::acknowledged);
+  model.controller(1).power_off();
+  model.is_lost = {};
+  model.run_for(6s);
+  EXPECT_THAT(model.node(0).playing(), testing::IsEmpty());
+}
 
 TEST_F(ALeaderWithARival, HasNoDoubtOnceThatHasBeenStopped) {
   model.controller(1).power_off();

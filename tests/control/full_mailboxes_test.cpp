@@ -68,6 +68,14 @@ TEST_F(BesideADeadRack, RecallsGoOnWhileItsMailboxIsNearlyFullOfGains) {
   for (int each = 0; each < 30; ++each) ASSERT_EQ(ask(RecallScene{"act"}, 10ms).outcome, Outcome::pending) << each;
 }
 
+// tests/bugs/dead-boxs-backlog-stops-the-others
+TEST_F(BesideADeadRack, DISABLED_AGainForAllReachesTheOthersThoughItsMailboxIsFull) {
+  for (int each = 0; each < 1000; ++each)
+    CORVANE_ASSERT(desk().submit(request(gains(1, rack(0)))).outcome == Outcome::pending);
+  ask(gains(1, "*"));
+  EXPECT_EQ(model.node(1).settings[0][Setting::gain], -100);
+}
+
 TEST_F(BesideADeadRack, AnOldMuteStaysIfNoLaterOneHasItsOutput) {
   const Reply old = ask(Patch{.settings = {{rack(0), 5, 1, Setting::mute, 1}}});
   for (int each = 0; each < 2100; ++each)

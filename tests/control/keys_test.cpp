@@ -20,15 +20,17 @@ class Keys : public AtTheDesk {
     KeyStore key_store;
   };
 
-  /// What an eavesdropper learns from the last such message of rack 0.
+  /// What an eavesdropper learns from the last such message of rack 0, or its last Grant.
   template <class Kind = Status>
   std::optional<Kind> overheard() {
-    Forger ear(model, model.controller().key_store.ring());
-    ControlTransport courier(uid_of(model.controller().id), ear);
+    const auto [from, to] = std::is_same_v<Kind, proto::Grant> ? std::pair(model.controller().id, NodeId{0})
+                                                               : std::pair(NodeId{0}, model.controller().id);
+    Forger ear(model, model.node(to).key_store.ring());
+    ControlTransport courier(uid_of(to), ear);
     std::optional<Kind> last;
     for (const Model::Datagram& datagram : model.wiretap) {
       const std::optional<Message> message =
-          datagram.from == 0 ? courier.receive(datagram.bytes).message : std::nullopt;
+          datagram.from == from && datagram.to == to ? courier.receive(datagram.bytes).message : std::nullopt;
       if (message && std::holds_alternative<Kind>(*message)) last = std::get<Kind>(*message);
     }
     return last;
@@ -57,6 +59,25 @@ class Keys : public AtTheDesk {
 TEST_F(Keys, TheShowsKeyCommandsADeviceAndAnotherDevicesKeyDoesNot) {
   EXPECT_FALSE(can_command(show_keys().for_box(rack(1))));
   EXPECT_TRUE(can_command(show_keys()));
+}
+
+// tests/bugs/any-box-releases-a-scene
+TEST_F(Keys, DISABLED_AnotherDevicesKeyReleasesNoScene) {
+  proto::Release release;
+  release.set_leader(overheard<proto::Grant>().value().leader());
+  model.node(1).cut = {true, true};
+  desk().submit(request(Patch{.edits = {add(0, 0, 1), add(1, 0, 1)}, .together = true}));
+  for (int ms = 0; ms < 100 && release.batch() == 0; ++ms) {
+    model.run_for(1ms);
+    release.set_batch(overheard<proto::TableReport>().value().held());
+  }
+  model.controller().power_off();
+  model.run_for(1s);
+  CORVANE_ASSERT(release.batch() > 0 && playing(0) == playing(1));
+  Forger forger(model, show_keys().for_box(rack(2)));
+  ControlTransport(uid_of(model.controller().id), forger).send(ControlTransport::kEveryone, release);
+  model.run_for(1s);
+  EXPECT_EQ(playing(0), playing(1));
 }
 
 TEST_F(Keys, ADeviceCannotSpeakToTheControllerAsAnother) {

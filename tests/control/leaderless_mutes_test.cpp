@@ -117,6 +117,39 @@ TEST_F(Leaderless, NorALaterMuteOfOneOutputThatReachesItInTheSameTurn) {
   EXPECT_EQ(outcome_after(5s, muted), Outcome::acknowledged);
 }
 
+// tests/bugs/waiting-mute-acts-again
+TEST_F(Leaderless, DISABLED_AMuteThatWasTakenBackDoesNotActAgainAtTheNextLeader) {
+  lose_the_store();
+  const Request waiting = request(mute(1));
+  send(waiting);
+  CORVANE_ASSERT(is_muted());
+  send(request(mute(0)));
+  model.controller().reboot();
+  model.run_for(5s);
+  CORVANE_ASSERT(!is_muted());
+  ask(waiting);
+  EXPECT_FALSE(is_muted());
+}
+
+TEST_F(Leaderless, AMuteOutlastsAnEarlierUnmuteWhoseRetryComesSecondToARackThatWasAway) {
+  for (const bool restarts : {false, true}) {
+    const Request unmute = request(mute(0));
+    const Request waiting = request(mute(1));
+    lose_the_store();
+    model.node(0).cut = {true, true};
+    if (restarts) model.node(0).reboot();
+    model.run_for(3s);
+    model.node(0).cut = {};
+    send(waiting);
+    send(unmute);
+    model.controller().reboot();
+    model.run_for(5s);
+    EXPECT_EQ(ask(waiting).outcome, Outcome::acknowledged) << restarts;
+    EXPECT_TRUE(is_muted());
+    ask(mute(0), 5s);
+  }
+}
+
 TEST_F(Leaderless, AMuteReachesARackThatHasMissedItsNewName) {
   model.node(0).cut = {true, true};
   ask(ApplyShow{model.edited_file([](Plant& plant) { plant.devices[0].name = "side"; })}, 2s);
@@ -174,6 +207,18 @@ TEST_F(Leaderless, AnUnmuteTakesBackWhatTheLeaderLeftUnsaved) {
   ASSERT_TRUE(is_muted());
   send(request(mute(0)));
   EXPECT_FALSE(is_muted());
+}
+
+class BesideAControllerWithNoStore : public AtTheDesk {
+ protected:
+  BesideAControllerWithNoStore() : AtTheDesk(small_plant(3), 2) { leader = desk().leadership().leading ? 0 : 1; }
+};
+
+TEST_F(BesideAControllerWithNoStore, AnUnmuteAtTheLeaderEndsADesksMuteAtOnce) {
+  ASSERT_EQ(model.controller(1 - leader).desk.value().mute_without_leader(request(mute(1))), 1);
+  ASSERT_EQ(ask(mute(1), 5s).outcome, Outcome::acknowledged);
+  ask(mute(0));
+  EXPECT_EQ(model.node(0).settings[0][Setting::mute], 0);
 }
 
 }  // namespace

@@ -230,6 +230,18 @@ TEST_F(ForeignRestart, AnAnnouncementCorrectsAnEstimate) {
   EXPECT_EQ(lateness_at(2050), 0);
 }
 
+// tests/bugs/forged-foreign-packet-plays
+TEST_F(ForeignRestart, DISABLED_AForgedCopyThatComesFirstIsNotPlayed) {
+  send_span(0, 500, kOffset);
+  CORVANE_ASSERT(lateness_at(490) == 0);
+  std::vector<std::uint8_t> forged = packet(48 * 502, 48, kOffset);
+  store_be(&forged[8], kOffset);
+  std::fill(forged.begin() + 12, forged.end(), 0);
+  bench.deliver(captured(48 * 503) - 1us, Leg::red, stream, forged);
+  send_span(501, 600, kOffset);
+  EXPECT_EQ(lateness_at(502).value_or(0), 0);
+}
+
 TEST_F(ForeignRestart, AForgedAnnouncementOrStrayPacketsMoveNothingThatPlays) {
   send_span(0, 500, kOffset);
   announce(kOffset - 10);

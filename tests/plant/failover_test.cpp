@@ -45,6 +45,17 @@ TEST_F(AFailover, InAShowWithNoControllerIsNotKeptIfTheDeskWasOnlySwitchedOffFir
   }
 }
 
+// tests/bugs/switching-off-leaves-a-rack-on-the-spare-desk
+TEST_F(AFailover, DISABLED_IsNotKeptFromASwitchingOffIfTheShowsControllerNeverRuns) {
+  start_with("plain.toml", with_a_backup({}));
+  const Rehearsal run = play(R"({ at = "0s", do = "power-off", node = "control" },
+    { at = "3.5s", for = "5.5s", do = "power-off", node = "wedge" },
+    { at = "4s", for = "4s", do = "power-off", node = "desk" },
+    { at = "6s", for = "3s", do = "power-off", node = ["amp", "guest"] })");
+  CORVANE_ASSERT(ends_playing(run, "wedge") == Names{"mix"});
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
+}
+
 TEST_F(AFailover, InAShowWithNoControllerOutlastsARestartOfEveryRackOrOfOneWithTheSpareDesk) {
   start_with("plain.toml", with_a_backup({{"controller =", "#"}}));
   for (const std::string restart : {R"({ at = "8s", for = "1s", do = "power-off", node = ["amp", "wedge"] })",

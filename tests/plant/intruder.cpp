@@ -14,7 +14,6 @@ using wire::Traffic;
 constexpr PortId kRed = port_of(Leg::red);
 constexpr Duration kRound = 1ms;
 constexpr int kFramesInRound = 100;
-constexpr std::uint64_t kIdentity = 0x0066'66ff'fe66'6666;
 
 }  // namespace
 
@@ -48,7 +47,7 @@ void Intruder::on_frame(PortId port, Bytes frame, LocalTime arrived) {
     overheard_control_.assign(datagram.payload.begin(), datagram.payload.end());
   }
   const auto asked = datagram.destination.port == ptp::kEventPort ? ptp::parse(datagram.payload) : std::nullopt;
-  if (asked && asked->type == ptp::Type::delay_req && uses(Attack::time)) {
+  if (asked && asked->type == ptp::Type::delay_req && (uses(Attack::time) || uses(Attack::stock_time))) {
     speak_as_leader({.type = ptp::Type::delay_resp, .sequence = asked->sequence, .target = asked->source}, arrived);
   }
 }
@@ -78,8 +77,10 @@ void Intruder::speak_as_leader(ptp::Message message, LocalTime at) {
   wire::FrameBuffer buffer;
   ByteWriter out(buffer);
   ptp::begin(out, message);
-  write(out, timing::Reading{1, {at.ns}});
-  if (message.type == ptp::Type::announce) write(out, claim);
+  if (uses(Attack::time)) {
+    write(out, timing::Reading{1, {at.ns}});
+    if (message.type == ptp::Type::announce) write(out, claim);
+  }
   send(address_, {ptp::kGroup, is_event(message.type) ? ptp::kEventPort : ptp::kGeneralPort}, Traffic::timing,
        ptp::finish(out));
 }
@@ -117,12 +118,12 @@ LocalTime Intruder::run() {
   if (now < due_) return std::min(due_, rightful_->run());
   due_ = now + kRound;
   const auto round = static_cast<std::uint16_t>(rounds_++);
-  if (uses(Attack::time) && round % 20 == 0) {
+  if ((uses(Attack::time) || uses(Attack::stock_time)) && round % 20 == 0) {
     for (const ptp::Type type : {ptp::Type::announce, ptp::Type::sync}) {
       speak_as_leader({.type = type, .sequence = round}, now);
     }
   }
-  if (uses(Attack::media) && round % 100 == 0) report(false);
+  if ((uses(Attack::media) || uses(Attack::listening)) && round % 100 == 0) report(false);
   if (uses(Attack::membership)) report(true);
   for (int frame = 0; frame < kFramesInRound; ++frame) {
     if (uses(Attack::control)) forge_control();

@@ -11,6 +11,8 @@ namespace corvane::test {
 enum class Attack : std::uint8_t {
   media,       ///< each live stream's next packet, under its sender's address, just ahead of the real one
   time,        ///< a leader that claims every vote and another time, and that answers as our own clocks do
+  stock_time,  ///< the best clock that can be announced, with none of our extensions
+  listening,   ///< joins for every live group
   membership,  ///< leaves for the live groups, and joins for more groups than a switch remembers
   control,     ///< under the controller's address: messages with wrong tags, and replays
   broadcast,   ///< in the most urgent class
@@ -19,6 +21,8 @@ enum class Attack : std::uint8_t {
 /// It shares the cable with whatever the show has plugged in there.
 class Intruder final : public platform::Node {
  public:
+  static constexpr std::uint64_t kIdentity = 0x0066'66ff'fe66'6666;
+
   Intruder(const show::Show& show, NodeId place, std::vector<Attack> attacks, Duration wait,
            const platform::Platform& platform, platform::Ports& ports, std::unique_ptr<platform::Node> rightful);
 

@@ -31,18 +31,22 @@ struct Raid {
 
 void PrintTo(const Raid& raid, std::ostream* out) { *out << raid.name; }
 
+worlds::RunOptions with_intruder(const std::string& place, const std::vector<Attack>& attacks, bool has_keys) {
+  worlds::RunOptions options;
+  if (has_keys) options.keys = {"", {control::KeyGeneration::of_show(1, control::derive_key({}, "a secret"))}};
+  options.assemble = [=](const show::Show& show, NodeId node, const platform::Platform& platform,
+                         platform::Ports& ports, control::ControllerApi** desk) -> std::unique_ptr<platform::Node> {
+    auto rightful = worlds::assemble_node(show, node, platform, ports, desk);
+    if (show.nodes[node].name != place) return rightful;
+    return std::make_unique<Intruder>(show, node, attacks, 4s, platform, ports, std::move(rightful));
+  };
+  return options;
+}
+
 class Intrusion : public testing::TestWithParam<Raid> {
  protected:
   void expect_no_harm_from(const std::string& place, bool has_keys) {
-    worlds::RunOptions options;
-    if (has_keys) options.keys = {"", {control::KeyGeneration::of_show(1, control::derive_key({}, "a secret"))}};
-    options.assemble = [&](const show::Show& show, NodeId node, const platform::Platform& platform,
-                           platform::Ports& ports, control::ControllerApi** desk) -> std::unique_ptr<platform::Node> {
-      auto rightful = worlds::assemble_node(show, node, platform, ports, desk);
-      if (show.nodes[node].name != place) return rightful;
-      return std::make_unique<Intruder>(show, node, GetParam().attacks, 4s, platform, ports, std::move(rightful));
-    };
-    const Rehearsal run(load_show(kHall), kEdits, options);
+    const Rehearsal run(load_show(kHall), kEdits, with_intruder(place, GetParam().attacks, has_keys));
     EXPECT_TRUE(run.holds({Promise::play, Promise::time, Promise::status, Promise::ack}));
     EXPECT_EQ(run.report().media.gaps_true, 0);
 
@@ -67,6 +71,36 @@ INSTANTIATE_TEST_SUITE_P(By, Intrusion,
                                               {Attack::media, Attack::time, Attack::membership, Attack::control,
                                                Attack::broadcast}}),
                          testing::PrintToStringParamName());
+
+// tests/bugs/guest-leads-a-stock-election
+TEST(AnIntruder, DISABLED_WithNoKeyIsNotFollowedInAStockElection) {
+  const auto is_followed = [](const std::string& election) {
+    const Rehearsal run(load_show(election + kHall), kEdits, with_intruder("wall", {Attack::stock_time}, true));
+    return std::ranges::count(run.facts<timing::ClockStatus>("amp-2"), Intruder::kIdentity,
+                              &timing::ClockStatus::grandmaster) > 0;
+  };
+  CORVANE_ASSERT(!is_followed(""));
+  EXPECT_FALSE(is_followed("election = 'stock'"));
+}
+
+// tests/bugs/guests-joins-fill-a-trunk
+TEST(AnIntruder, DISABLED_WhoJoinsEveryStreamLeavesRoomOnTheTrunk) {
+  constexpr auto kThinTrunk = R"(
+    switch = [{ name = "core" }, { name = "field", uplink = "core", link = { rate = "100M" } }]
+    grandmaster = [{ name = "gm", switch = "core" }]
+    wall = [{ name = "wall", switch = "field" }]
+    device = [{ name = "desk", kind = "console", switch = "core" },
+              { name = "amp", kind = "amplifier", switch = "field", outputs = 16 }]
+    stream = [{ name = "mix-{1..16}", from = "desk", channels = 8 }]
+    route = [{ stream = "mix-1", to = "amp", output = 1 }, { stream = "mix-16", to = "amp", output = 9 }])";
+  const auto gaps = [&](const std::vector<Attack>& attacks) {
+    constexpr auto kNoBlue = R"(duration = "6s"
+      event = [{ at = "3s", do = "cut", link = "field-blue.up" }])";
+    return Rehearsal(load_show(kThinTrunk), kNoBlue, with_intruder("wall", attacks, true)).report().media.gaps_true;
+  };
+  CORVANE_ASSERT(gaps({}) == 0);
+  EXPECT_EQ(gaps({Attack::listening}), 0);
+}
 
 }  // namespace
 }  // namespace corvane::test
