@@ -14,6 +14,8 @@ Each had only been read. The question for each is whether it breaks a promise.
 | Two plants with one name are one show (KB31) | N97 | `test_a_device_does_not_play_another_plant_that_has_the_same_show_file` | Not with keys, which are the default. Equal SSRCs, and two boxes for one node with no controller, were not run |
 | A sender with only an edited file is silent (KB78) | L31 | `test_limits.py` | It stands, is reported, and ends when a controller is back. A receiver cannot tell that file from one that swaps two names |
 
+KB61, KB66 and KB67 were [later shown to break promises](untested-issues.md).
+
 Three leads were run on a rig, and gave no wrong answer:
 
 - **420 patches wait at once** for a box that is off. Each gets 202 `pending`, and none loses its connection (N100).

@@ -274,8 +274,7 @@ def test_a_sender_that_missed_a_jump_of_show_time_is_in_step_with_no_controller(
         studio.change("record", "start")
         jump_while_one_deck_is_off(hall, studio, 3600, controller_returns=False)
         studio.recorder.await_that(lambda: steps_of_the_decks(studio))
-        part = max(tmp_path.glob("takes/*.wav"), key=first_sample)
-        studio.await_take(part, first_sample(part) + part.stat().st_size // 30 + 8 * RATE)
+        hall.pace.sleep(8)  # A controller would have told it by then.
         steps = studio.recorder.await_that(lambda: steps_of_the_decks(studio))
         should(any(steps), steps)
 
