@@ -3,7 +3,6 @@
 import json
 import uuid
 
-import pytest
 from namespaces import open_hall
 from product import as_file, rehearse
 from sound import RATE
