@@ -14,6 +14,7 @@ void judge_labels(CheckContext& context) {
     for (const Request& sent : context.requests.all()) {
       // A later try of a restore's edit only looks it up, and has no file.
       if (&sent != apply && !(apply->restores && sent.head.request == apply->head.request)) continue;
+      if (sent.accepted > made->led) continue;  // it was planned against a later show
       for (const evidence::Labelled& it : sent.labels) owed[{it.owner, it.is_output, it.index}] = it.text;
     }
     std::erase_if(owed, [](const auto& it) { return it.second == 0; });

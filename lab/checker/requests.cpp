@@ -20,6 +20,10 @@ void give_retries_their_settings(std::deque<Request>& requests) {
     if (request.reply.order == 0) continue;
     auto& known = earlier[request.head.request];
     request.retried_settings = known;
+    // An outcome that comes from the keepers lists no receivers.
+    const bool is_carried_out = request.is_acknowledged() || request.reply.outcome == control::Outcome::unprotected;
+    if (!known.empty() && is_carried_out && request.settled.empty())
+      std::erase_if(request.settings, [&](const auto& it) { return !known.contains(it.first); });
     known.insert(request.settings.begin(), request.settings.end());
     if (!request.is_retry()) continue;
     request.settings.insert(known.begin(), known.end());

@@ -1,0 +1,45 @@
+"""The checker holds a retry to what its first try meant, and not to what its words have come to mean."""
+
+import pytest
+from forgery import SECOND
+from test_check_requests import night
+from test_check_restores import crew
+from test_check_steps import assert_caught
+
+SHOW = """
+switch = [{ name = "core" }]
+grandmaster = [{ name = "gm", switch = "core" }]
+controller = [{ name = "control", switch = "core" }]
+device = [{ name = "desk", kind = "console", switch = "core" }, { name = ["amp", "tower"], kind = "amplifier", switch = "core", outputs = 2 }]
+stream = [{ name = "mix", from = "desk", channels = 2 }]
+route = [{ stream = "mix", to = ["amp", "tower"] }]
+"""
+
+
+def assert_verdict(forged, complaint):
+    if complaint:
+        return assert_caught(forged, complaint)
+    run = forged.check()
+    assert run.code == 0, run.stdout
+
+
+@pytest.mark.parametrize("complaint", [None, "request 99 was acknowledged, but it had not been muted"], ids=["unlisted", "listed"])
+def test_a_retried_mute_is_owed_at_a_rack_that_its_first_try_left_out_only_if_its_outcome_lists_that(tmp_path, complaint):
+    events = crew(3, "set-outputs", ', node = "tower", muted = false'), crew(4, "set-outputs", ', node = "amp", muted = true')
+    forged = night(tmp_path, *events, show=SHOW)
+    tower = forged.find("control", "adjust")[0][2]
+    request, mute = forged.find("control", "request")[-1], forged.find("control", "adjust")[-1]
+    retry = [request[1:], mute[1:], ["adjust", tower, *mute[3:]], ["reply", request[2], 99, "acknowledged", "-", "-"]]
+    for record in retry + [["settled", tower, "acknowledged", 0]] * bool(complaint):
+        forged.add("control", 10 * SECOND, *record)
+    assert_verdict(forged, complaint)
+
+
+@pytest.mark.parametrize("later_ns, complaint", [(3 * SECOND, None), (1000, "has other labels")], ids=["after", "before"])
+def test_a_restores_version_owes_the_labels_only_of_tries_that_came_before_it(tmp_path, later_ns, complaint):
+    forged = night(tmp_path, crew(4, "back-up"), *(crew(at, "label") for at in (5, 5.3, 5.6)), crew(7, "restore"), show=SHOW)
+    edit = next(it for it in forged.find("control", "request", 7) if it[3] == "apply-removing")
+    label = next(it for it in forged.find("control", "label", 7) if it[2] == 0)
+    for record in edit[1:], ["restores"], [*label[1:-1], 1234], ["reply", edit[2], 0, "pending", "-", "-"]:
+        forged.add("control", edit[0] + later_ns, *record)
+    assert_verdict(forged, complaint)
