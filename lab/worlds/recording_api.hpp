@@ -22,6 +22,7 @@ class RecordingApi final : public control::ControllerApi {
 
   control::Reply submit(const control::Request& request) override;
   std::optional<control::Reply> reply(std::string_view id) const override;
+  bool has_stored(std::string_view id) const override { return desk_.has_stored(id); }
 
   std::shared_ptr<const control::StoredShow> show() const override { return desk_.show(); }
   Result<std::vector<control::Loss>> losses(const control::ApplyShow& apply) const override {

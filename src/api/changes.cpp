@@ -24,6 +24,10 @@ constexpr std::uint64_t kLongestWaitMs = 60'000;
 /// A client that does not wait for outcomes is still to be told of its mistake, which takes three commits to save.
 constexpr Duration kLeastWaitForRefusal = 300ms;
 
+/// Likewise, `pending` is to mean that the store has the request. If a commit takes longer, the answer says so.
+constexpr Duration kLeastWaitForStore = 300ms;
+constexpr Duration kBetweenLooksAtStore = 2ms;
+
 /// The refusal of a reused id is told only to a retry, and only a retry starts a patch that was held.
 constexpr Duration kBetweenRetries = 20ms;
 
@@ -108,11 +112,11 @@ class Changes {
   }
 
   /// `unknown` is the status for a request that the leader does not have.
-  void look_up(const Call& call, const std::string& id, Duration wait, int unknown) {
+  void look_up(const Call& call, const std::string& id, Duration wait, int unknown, Duration waited = {}) {
     service_.ask_leader(
         call, [id](control::ControllerApi& desk) { return desk.reply(id); },
         [=, this](const std::optional<Reply>& reply) {
-          if (reply) return answer_or_hold(call, *reply, wait);
+          if (reply) return answer_or_hold(call, *reply, wait, waited);
           call.refuse(unknown, fmt::format("the log has no request \"{:.64}\"; it is safe to send it again", id));
         });
   }
@@ -174,17 +178,31 @@ class Changes {
     call.answer(view, status);
   }
 
-  void answer_or_hold(const Call& call, const Reply& reply, Duration wait) {
-    if (reply.outcome != Outcome::pending || wait == 0s) return answer(call, reply);
-    const Key key{reply.id, ++calls_};
-    held_.emplace(key, call);
-    service_.server->after(wait, [this, key] { release(key); });
-    const auto standing = [](const auto& held) { return std::pair(held.second.caller.role, held.first.second); };
-    if (held_.size() > kMostHeld) release(std::ranges::min_element(held_, {}, standing)->first);
+  void answer_once_stored(const Call& call, const Reply& pending, Duration waited) {
+    const auto use = [=, this](bool is_stored) {
+      if (is_stored) return answer(call, pending);
+      if (waited < kLeastWaitForStore)
+        return service_.server->after(kBetweenLooksAtStore,
+                                      [=, this] { answer_once_stored(call, pending, waited + kBetweenLooksAtStore); });
+      Reply unsaved = pending;
+      unsaved.reason += "; the store does not have it yet, so it would be lost with the controller";
+      answer(call, unsaved);
+    };
+    service_.hatch.ask([id = pending.id](control::ControllerApi& desk) { return desk.has_stored(id); }, use);
   }
 
-  void release(const Key& key) {
-    if (const auto held = held_.extract(key)) look_up(held.mapped(), held.key().first, 0s, 503);
+  void answer_or_hold(const Call& call, const Reply& reply, Duration wait, Duration waited = {}) {
+    if (reply.outcome != Outcome::pending || (wait == 0s && reply.order == 0)) return answer(call, reply);
+    if (wait == 0s) return answer_once_stored(call, reply, waited);
+    const Key key{reply.id, ++calls_};
+    held_.emplace(key, call);
+    service_.server->after(wait, [this, key, wait] { release(key, wait); });
+    const auto standing = [](const auto& held) { return std::pair(held.second.caller.role, held.first.second); };
+    if (held_.size() > kMostHeld) release(std::ranges::min_element(held_, {}, standing)->first, kLeastWaitForStore);
+  }
+
+  void release(const Key& key, Duration waited) {
+    if (const auto held = held_.extract(key)) look_up(held.mapped(), held.key().first, 0s, 503, waited);
   }
 
   Service& service_;

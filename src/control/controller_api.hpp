@@ -221,6 +221,9 @@ class ControllerApi {
   /// How a request stands now, with what it waits for. Empty if the log does not have it.
   virtual std::optional<Reply> reply(std::string_view id) const = 0;
 
+  /// Whether the store has that request, so that it would outlive this controller.
+  virtual bool has_stored(std::string_view id) const = 0;
+
   /// For a request that is about to be submitted. Zero unless this controller leads.
   virtual Ticket ticket() const = 0;
 

@@ -32,5 +32,18 @@ TEST(RequestLog, ASavedOutcomeStandsWhileItsPatchIsDated) {
   EXPECT_EQ(reopened.list(0, 1).at(0).patched_at, ShowTime{} + 1h);
 }
 
+TEST(RequestLog, ARequestIsStoredFromTheEndOfTheFirstCommitThatHasIt) {
+  RequestLog log(RequestLog::Kind::accepted);
+  const RequestLog::Entry& early = log.add({.reply = {.id = "early"}});
+  Transaction first;
+  log.begin_save(first);
+  log.add({.reply = {.id = "late"}});
+  EXPECT_FALSE(log.has_stored(key_of("early")));
+  log.end_save();
+  log.edit(early);
+  EXPECT_TRUE(log.has_stored(key_of("early")));
+  EXPECT_FALSE(log.has_stored(key_of("late")));
+}
+
 }  // namespace
 }  // namespace corvane::control

@@ -329,6 +329,8 @@ std::optional<Reply> Controller::reply(std::string_view id) const {
   return term_ ? term_->reply(id, now_()) : std::nullopt;
 }
 
+bool Controller::has_stored(std::string_view id) const { return term_ && term_->log().has_stored(key_of(id)); }
+
 Ticket Controller::ticket() const { return term_ ? term_->ticket() : 0; }
 
 Result<std::vector<Loss>> Controller::losses(const ApplyShow& apply) const {

@@ -66,6 +66,7 @@ class Controller final : public ControllerApi {
   Reply submit(const Request& request) override;
   std::size_t mute_without_leader(const Request& request, std::optional<ShowVersion> up_to = {}) override;
   std::optional<Reply> reply(std::string_view id) const override;
+  bool has_stored(std::string_view id) const override;
   Ticket ticket() const override;
   std::shared_ptr<const StoredShow> show() const override { return stored_; }
   Result<std::vector<Loss>> losses(const ApplyShow& apply) const override;

@@ -47,7 +47,7 @@ std::size_t RequestLog::load(const Contents& store) {
     if (entry && entry->receivers.size() <= entry->reply.receivers.size()) {
       read_older_line(*entry);
       insert(number, std::move(*entry));
-      last_inherited_ = number;
+      last_inherited_ = last_stored_ = number;
     } else {
       unsaved_.insert(number);
       ++damaged;
@@ -90,6 +90,11 @@ const RequestLog::Entry* RequestLog::find(RequestKey request, std::optional<std:
       return &entry;
   }
   return nullptr;
+}
+
+bool RequestLog::has_stored(RequestKey request) const {
+  const Entry* entry = find(request);
+  return entry && number_of(*entry) <= last_stored_;
 }
 
 RequestLog::Entry& RequestLog::edit(const Entry& entry) {
@@ -170,8 +175,9 @@ std::vector<Reply> RequestLog::end_save() {
   std::vector<Reply> outcomes;
   for (const std::uint64_t number : std::exchange(saving_, {})) {
     const auto entry = entries_.find(number);
-    if (entry != entries_.end() && entry->second.reply.outcome != Outcome::pending && !is_unsaved(number))
-      outcomes.push_back(entry->second.reply);
+    if (entry == entries_.end()) continue;
+    last_stored_ = std::max(last_stored_, number);
+    if (entry->second.reply.outcome != Outcome::pending && !is_unsaved(number)) outcomes.push_back(entry->second.reply);
   }
   return outcomes;
 }

@@ -35,7 +35,7 @@ class RequestLog {
     std::string unticketed_scene{};               ///< that it is for, if no ticket would stop a late copy
     std::vector<std::string> unticketed_names{};  ///< likewise, a patch's first few names and patterns of receivers
     RequestKey follows = 0;                       ///< as in Request
-    bool awaits_keepers = false;                  ///< it may have ended under a store that has been lost
+    bool awaits_keepers = false;                  ///< another store may have ended it, or may yet
     bool may_have_run = false;                    ///< and so has any trace of that try at its receivers
   };
 
@@ -58,6 +58,9 @@ class RequestLog {
 
   /// Whether an earlier leader logged it.
   bool is_inherited(const Entry& entry) const { return number_of(entry) <= last_inherited_; }
+
+  /// Whether the store has the latest entry with that id, though perhaps not how it stands now.
+  bool has_stored(RequestKey request) const;
 
   /// Those that have no outcome yet, oldest first.
   std::vector<const Entry*> pending() const;
@@ -100,6 +103,7 @@ class RequestLog {
   mutable std::set<std::uint64_t> maybe_pending_;
   std::size_t weight_ = 0;
   std::uint64_t last_inherited_ = 0;
+  std::uint64_t last_stored_ = 0;
   std::set<std::uint64_t> unsaved_;
   std::set<std::uint64_t> saving_;
   /// The same two, for entries that have only gained a date, or lost a scene's name. Their outcomes may have been told
