@@ -64,7 +64,7 @@ With all these mends, a batch from 570002000 was stopped after about 470 nights.
 ## The list of seeds
 
 seeds.txt has 59 nights that still fail. These left it because their causes were mended: 6100200, 553000492, 553000517, 901000728, 903000042 and 550001632.
-550000072 passes, though its cause is mended only at the boxes. 580001437, 580002022, 580002162 and 570002460 change a final outcome, and 580000871 loses a rack's part of a scene. None of those is traced.
+550000072 passes, though its cause is mended only at the boxes. 580001437, 580002022, 580002162 and 570002460 change a final outcome, and 580000871 seems to lose a rack's part of a scene. [Those were traced later](changed-outcomes-traced.md).
 
 ## Two thousand more
 

@@ -35,6 +35,31 @@ TEST_F(Armed, ARecallIsNotCalledSupersededBecauseTheStoreLostItsTables) {
   EXPECT_EQ(outcome_of_recall(), Outcome::acknowledged);
 }
 
+/// The controller hears nobody, and restarts before the edit and after the recall's time.
+class AnEditThatNoLeaderCouldDate : public Armed {
+ protected:
+  void make_it(bool is_before_the_recall) {
+    model.controller().cut = {true, true};
+    model.controller().reboot();
+    is_before_the_recall ? model.run_for(6s) : run_past_its_time();
+    ask(add(0, 2, 7));
+    run_past_its_time();
+    model.controller().reboot();
+    model.controller().cut = {};
+    model.run_for(5s);
+  }
+};
+
+TEST_F(AnEditThatNoLeaderCouldDate, OutlastsARecallThatCameBefore) {
+  make_it(false);
+  EXPECT_EQ(playing(0), Feeds{stereo(2, 7)});
+}
+
+TEST_F(AnEditThatNoLeaderCouldDate, DISABLED_GivesWayToARecallThatCameAfter) {
+  make_it(true);
+  EXPECT_EQ(playing(0), Feeds{stereo(2, 1)});
+}
+
 TEST_F(Armed, ItIsListedAsArmedUntilItsSampleThoughAnEditWaitsBehindIt) {
   model.run_for(*recall.at - 160ms - model.show_time());
   ASSERT_EQ(ask(Patch{.edits = {add(0, 6, 4)}, .together = true}, 0s).outcome, Outcome::pending);

@@ -149,6 +149,72 @@ TEST_F(WithKeepersAway, ARetryIsNotRefusedIfItsFirstTryMayBeInAnotherStore) {
   EXPECT_EQ(retry(patch).outcome, Outcome::superseded);
 }
 
+TEST_F(WithKeepersAway, ARetrysAcknowledgementBindsAStoreThatHasAnotherReceiptOfIt) {
+  cut({1});
+  model.silent_streams = {7};
+  Request patch = request(Patch{{add(0, 4, 7), add(1, 4, 7)}});
+  patch.ticket = desk().ticket();
+  ASSERT_EQ(ask(patch).outcome, Outcome::pending);
+  ASSERT_EQ(ask(add(0, 4, 6)).outcome, Outcome::acknowledged);
+  ASSERT_EQ(ask(patch).receivers.at(0).outcome, Outcome::superseded);
+  const Contents first_store = model.store().contents;
+
+  model.silent_streams = {};
+  reboot_with(model.node(0), {});
+  reboot_with(model.controller(), {});
+  heal();
+  ASSERT_EQ(retry(patch).outcome, Outcome::acknowledged);
+  reboot_with(model.controller(), first_store);
+  model.run_for(3s);
+  EXPECT_EQ(retry(patch).outcome, Outcome::acknowledged);
+}
+
+TEST_F(WithKeepersAway, ARetrysRefusalBindsAStoreThatWouldTakeItForOneThatMayHaveRun) {
+  ASSERT_EQ(ask(add(1, 4, 6)).outcome, Outcome::acknowledged);
+  Request patch = request(swap(0, 4, 7));
+  patch.ticket = desk().ticket();
+  model.controller().reboot();
+  model.run_for(3s);
+  ASSERT_EQ(retry(patch).outcome, Outcome::refused);
+  reboot_with(model.node(0), {});
+  reboot_with(model.controller(), old_store);
+  model.run_for(3s);
+  EXPECT_EQ(retry(patch).outcome, Outcome::refused);
+}
+
+/// It named a rack just before an apply gave that name. Its client has missed the refusal, and the store is lost.
+class ARefusalThatOnlyTheKeepersHave : public WithKeepersAway {
+ protected:
+  ARefusalThatOnlyTheKeepersHave() {
+    patch.ticket = desk().ticket();
+    cut({1});
+    desk().submit(request(ApplyShow{model.edited_file([](Plant& it) { it.devices[1].name = rack(9); })}));
+    model.run_for(1ms);
+    ask(patch);
+    cut({2, 3});
+    reboot_with(model.controller(), {});
+  }
+  void expect_no_run_if_they_are_heard_after(Duration wait) {
+    for (Duration waited{}; waited < wait + 3s; waited += 1ms) {
+      if (waited == wait) cut({1, 2, 3}, false);
+      if (const Ticket ticket = desk().submit(patch).ticket; ticket != 0) patch.ticket = ticket;
+      model.run_for(1ms);
+    }
+    EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
+  }
+
+  Request patch = request(Patch{{add(0, 4, 7), add(9, 4, 7)}});
+};
+
+TEST_F(ARefusalThatOnlyTheKeepersHave, StopsItsRetry) {
+  expect_no_run_if_they_are_heard_after(500ms);
+  EXPECT_EQ(ask(patch).outcome, Outcome::refused);
+}
+
+TEST_F(ARefusalThatOnlyTheKeepersHave, DISABLED_StopsItsRetryThoughTheyAreAwayForLong) {
+  expect_no_run_if_they_are_heard_after(5s);
+}
+
 /// A controller that hears nobody commits it by force, and another store then refuses its retry.
 class AnApplyThatAnotherStoreRefused : public WithKeepersAway {
  protected:

@@ -160,6 +160,43 @@ TEST_F(ALostStore, KeepsANewPatchForAnAbsentRackThoughShowTimeHasGoneBack) {
   EXPECT_EQ(outcome_after(3s, waiting), Outcome::acknowledged);
 }
 
+TEST_F(ALostStore, DISABLED_RunsNoLateCopyWithoutATicketThoughNoReceiptIsInReach) {
+  save_for_rack_0();
+  model.node(1).cut = {true, true};
+  model.run_for(5s);
+  const Request recall = request(RecallScene{"act"});
+  ask(recall);
+  for (int later = 0; later < 32; ++later) ask(RecallScene{"act"});
+  model.node(1).cut = {};
+  ask(SaveScene{"act", {}, std::vector{add(1, 0, 2)}}, 3s);
+  for (const NodeId rack : {0, 2}) model.node(rack).cut = {true, true};
+  reboot_with(model.controller(), {});
+  model.run_for(5s);
+  ask(recall, 2s);
+  EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
+}
+
+TEST_F(ALostStore, DISABLED_KeepsAnOutcomeThoughItsReceiversDiskIsLostToo) {
+  ask(add(0, 4, 6));
+  Request patch = request(swap(0, 4, 7));
+  patch.ticket = desk().ticket();
+  const Outcome first = ask(patch).outcome;
+  reboot_with(model.node(0), {});
+  reboot_with(model.controller(), {});
+  model.run_for(5s);
+  patch.ticket = desk().submit(patch).ticket;
+  EXPECT_EQ(ask(patch).outcome, first);
+}
+
+TEST_F(ALostStore, DISABLED_KeepsARequestThatWasPendingForARackThatIsOff) {
+  model.node(0).power_off();
+  ask(add(0, 4, 7));
+  reboot_with(model.controller(), {});
+  model.node(0).power_on();
+  model.run_for(5s);
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 7)}));
+}
+
 TEST_F(ALostStore, DISABLED_MakesNoForkOfAnApplyThatOnlyAbsentBoxesHave) {
   const Contents store = model.store().contents;
   const Contents disk = model.node(2).disk.contents;

@@ -143,6 +143,10 @@ bool Outcomes::may_yet_be_heard(const Mirror& removed, LocalTime now) const {
   return removed.link().reachable(now) || (!removed.is_live() && now - opened_ <= kTimeToBeHeard);
 }
 
+bool Outcomes::may_have_ended(RequestKey request) const {
+  return is_retry(request) && (receivers_.store_has_gone_back() || !show_.has_met_keepers());
+}
+
 // ---- Adding
 
 void Outcomes::note_retry(RequestKey request) {
@@ -159,6 +163,7 @@ Reply Outcomes::add(Entry entry, bool has_ticket, LocalTime now) {
   // The entry of a try that was forgotten must not be answered too.
   if (const Found earlier = find_open(key); earlier.entry) earlier.edit().receivers.clear();
   RequestLog& log = entry.reply.refusal == Refusal::none ? accepted_ : refused_;
+  entry.awaits_keepers = !is_recorded(entry) && is_retry(key.first) && receivers_.store_has_gone_back();
   const Entry& added = log.add(std::move(entry));
   if (has_ticket) ticketed_.insert(key);
   stirred_.insert(key);
@@ -395,9 +400,8 @@ std::string Outcomes::review_parts(Key key, const Found& found, LocalTime now) {
 void Outcomes::note_doubts(Key key, const Found& found) {
   const Entry& entry = *found.entry;
   const bool has_gone_back = receivers_.store_has_gone_back();
-  const bool may_have_ended =
-      is_retry(key.first) ? has_gone_back || !show_.has_met_keepers() : has_gone_back && found.log->is_inherited(entry);
-  if (may_have_ended && !entry.awaits_keepers && !show_.has_read_keepers()) found.edit().awaits_keepers = true;
+  const bool is_in_doubt = may_have_ended(key.first) || (has_gone_back && found.log->is_inherited(entry));
+  if (is_in_doubt && !entry.awaits_keepers) found.edit().awaits_keepers = true;
 
   const auto knew_of_it = [&](Uid uid) {
     const Mirror& mirror = receivers_.at(uid);
@@ -459,6 +463,11 @@ void Outcomes::conclude(Key key, const Found& found) {
     reply = {reply.id, Outcome::superseded, {}, reason, reply.order};
     needs_register = true;
   }
+  // Another store may have it open, with receipts that this one lacks, and would come to another outcome.
+  const bool may_be_open_elsewhere =
+      found.entry->awaits_keepers || (reply.outcome == Outcome::refused && is_retry(key.first));
+  needs_register |=
+      may_be_open_elsewhere && reply.refusal != Refusal::id_reused && std::as_const(show_).applies().can_record();
   if (needs_register) watched_.insert(key);
   if (needs_register && show_.applies().record(reply, key.second).outcome == Outcome::unavailable) return;
   Entry& entry = found.edit();

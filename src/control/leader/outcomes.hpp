@@ -42,6 +42,8 @@ class Outcomes final : public Receivers::Listener {
   /// For a request that came with an earlier ticket, under which it may have run.
   void note_retry(RequestKey request);
   bool is_retry(RequestKey request) const { return retried_.contains(request); }
+  /// Whether it is a retry, and may have had its outcome from another store.
+  bool may_have_ended(RequestKey request) const;
 
   /// Whether a removed receiver is still worth waiting for.
   bool may_yet_be_heard(const Mirror& removed, LocalTime now) const;

@@ -195,8 +195,17 @@ Reply Requests::begin(const Try& asked) {
     return reject(asked, sound.error(),
                   sound.error().refusal == Refusal::overload && !std::as_const(show_).applies().leaving().empty());
   if (patch && patch->hold == Hold::after_checks) return unavailable(kHeld);
+  if (awaits_keepers(asked))
+    return unavailable("the show's keepers may have refused an earlier try, and have not been heard yet");
   const std::vector<Uid> listed = receivers_in(*parts);
   return queue(asked, listed, std::move(*parts), true);
+}
+
+/// Only the keepers may know that an earlier try was refused. Those that are off must stop no patch.
+bool Requests::awaits_keepers(const Try& asked) const {
+  if (asked.request.emergency || is_of_mutes(asked.request)) return false;
+  return outcomes_.may_have_ended(asked.key) && !show_.has_read_keepers() &&
+         (show_.may_be_old(asked.now) || std::as_const(show_).applies().has_most_keepers());
 }
 
 /// Those at the `nearest` receivers, or else all. True while any is on its way out. A cue that another store's leader

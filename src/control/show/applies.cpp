@@ -369,8 +369,10 @@ Reply Applies::submit(const Request& request, std::uint64_t digest, LocalTime no
   return reply;
 }
 
+bool Applies::can_record() const { return context_.shared.may_write() && has_most_keepers(); }
+
 Reply Applies::record(Reply outcome, std::uint64_t digest) {
-  if (!context_.shared.may_write() || !has_most_keepers()) {
+  if (!can_record()) {
     const char* cause = context_.others.all().empty() ? "most keepers of the show cannot be reached"
                                                       : "too few keepers run the controller's side of the fork";
     std::string reason = fmt::format("{}; but that is not final, as {}{}", outcome.reason, cause,

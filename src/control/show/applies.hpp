@@ -64,6 +64,8 @@ class Applies {
 
   /// Commits a final outcome, which must have its id. Until then it is `pending`; or `unavailable` if not attached.
   Reply record(Reply outcome, std::uint64_t digest);
+  bool can_record() const;
+  bool has_most_keepers() const;
 
   Result<std::vector<Loss>> losses(const ApplyShow& apply, LocalTime now) const;
 
@@ -111,7 +113,6 @@ class Applies {
     const OtherVersion* kept = nullptr;  ///< the side of a fork, unless it is the leader's
   };
 
-  bool has_most_keepers() const;
   void mark_as_forced(const std::vector<std::string>& switched_off);
   Verdict check_ready(const ApplyShow& apply, LocalTime now);
   Verdict check_keepers(const proto::ShowVersion& version, bool is_merge) const;

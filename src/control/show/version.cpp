@@ -82,8 +82,9 @@ void put_receipt(proto::RegisterValue& value, const proto::ShowReceipt& receipt)
     return it.request() == receipt.request() && it.digest() == receipt.digest();
   });
   (same == all.end() ? *all.Add() : *same) = receipt;
+  const auto made_a_version = [](const proto::ShowReceipt& it) { return !is_refusal(it) && it.version() > 0; };
   const auto is_like_it = [&](const proto::ShowReceipt& it) {
-    return !is_open(it) && is_refusal(it) == is_refusal(receipt);
+    return !is_open(it) && made_a_version(it) == made_a_version(receipt);
   };
   if (std::count_if(all.begin(), all.end(), is_like_it) > kMostReceipts)
     all.erase(std::find_if(all.begin(), all.end(), is_like_it));
