@@ -333,6 +333,12 @@ void LevelJudge::judge_tones(NodeId cables, std::int64_t output) {
 void LevelJudge::judge_acknowledgement(const Request& request, NodeId place) {
   const Outcome outcome = request.outcome_at(place);
   if (outcome != Outcome::acknowledged && outcome != Outcome::unprotected) return;
+  // An outcome that lists no receivers comes from the keepers, and only repeats another store's.
+  const auto left_it_out = [&](const Request& it) {
+    return it.head.request == request.head.request && it.closed < request.closed && it.reply.outcome == outcome &&
+           !it.settled.empty() && !it.settled.contains(place);
+  };
+  if (request.settled.empty() && std::ranges::any_of(context_.requests.all(), left_it_out)) return;
   const Span wait = between(request.first_asked, request.closed + 1ns);
   const std::set<NodeId> boxes{cables_of(context_, place, request.first_asked),
                                cables_of(context_, place, request.closed)};

@@ -23,16 +23,31 @@ def assert_verdict(forged, complaint):
     assert run.code == 0, run.stdout
 
 
-@pytest.mark.parametrize("complaint", [None, "request 99 was acknowledged, but it had not been muted"], ids=["unlisted", "listed"])
-def test_a_retried_mute_is_owed_at_a_rack_that_its_first_try_left_out_only_if_its_outcome_lists_that(tmp_path, complaint):
+def with_a_wider_try(tmp_path):
+    """A night that mutes the amp at 4 s, and the records of a try of that request that takes in the tower too."""
     events = crew(3, "set-outputs", ', node = "tower", muted = false'), crew(4, "set-outputs", ', node = "amp", muted = true')
     forged = night(tmp_path, *events, show=SHOW)
     tower = forged.find("control", "adjust")[0][2]
     request, mute = forged.find("control", "request")[-1], forged.find("control", "adjust")[-1]
-    retry = [request[1:], mute[1:], ["adjust", tower, *mute[3:]], ["reply", request[2], 99, "acknowledged", "-", "-"]]
+    return forged, tower, request[2], [request[1:], mute[1:], ["adjust", tower, *mute[3:]]]
+
+
+@pytest.mark.parametrize("complaint", [None, "request 99 was acknowledged, but it had not been muted"], ids=["unlisted", "listed"])
+def test_a_retried_mute_is_owed_at_a_rack_that_its_first_try_left_out_only_if_its_outcome_lists_that(tmp_path, complaint):
+    forged, tower, request, wider = with_a_wider_try(tmp_path)
+    retry = [*wider, ["reply", request, 99, "acknowledged", "-", "-"]]
     for record in retry + [["settled", tower, "acknowledged", 0]] * bool(complaint):
         forged.add("control", 10 * SECOND, *record)
     assert_verdict(forged, complaint)
+
+
+@pytest.mark.parametrize("answered_s, is_caught", [(10, False), (3.9, True)], ids=["repeated", "first"])
+def test_so_is_a_first_try_only_if_its_outcome_repeats_none_that_left_the_rack_out(tmp_path, answered_s, is_caught):
+    forged, _, request, wider = with_a_wider_try(tmp_path)
+    for record in *wider, ["reply", request, 99, "pending", "-", "-"]:
+        forged.add("control", int(3.8 * SECOND), *record)
+    forged.add("control", int(answered_s * SECOND), "reply", request, 99, "acknowledged", "-", "-")
+    assert ("tower output 1: request 99 was acknowledged, but" in forged.check().stdout) == is_caught
 
 
 @pytest.mark.parametrize("later_ns, complaint", [(3 * SECOND, None), (1000, "has other labels")], ids=["after", "before"])
