@@ -31,9 +31,12 @@ std::map<std::string, std::string> armed_scenes(const std::vector<control::Liste
   return armed;
 }
 
+/// Which the plant is given with, where one plays on under another that is pending.
+enum class Routes : std::uint8_t { pending, playing };
+
 /// Calls `work` with the plant on another thread, and then `use` with its result and the show's version.
 template <class Work, class Use>
-void with_plant(Service& service, const Call& call, bool needs_scenes, Work work, Use use) {
+void with_plant(Service& service, const Call& call, bool needs_scenes, Routes routes, Work work, Use use) {
   const auto copy = [needs_scenes](control::ControllerApi& desk) {
     auto lists = std::make_shared<Lists>(Lists{desk.devices(),
                                                {},
@@ -47,8 +50,9 @@ void with_plant(Service& service, const Call& call, bool needs_scenes, Work work
     if (needs_scenes || !armed_scenes(lists->devices).empty()) lists->scenes = desk.scene_snapshot();
     return lists;
   };
-  const auto go_on = [&service, call, work, use](const std::shared_ptr<Lists>& lists) {
-    const auto work_on = [lists, work](const show::Show& running) {
+  const auto go_on = [&service, call, routes, work, use](const std::shared_ptr<Lists>& lists) {
+    const auto work_on = [lists, routes, work](const show::Show& running) {
+      if (routes == Routes::playing) lists->devices = patch_files::as_playing(std::move(lists->devices));
       LivePlant plant{running, patch_files::snapshot_of(lists->devices, lists->scenes.list()),
                       std::move(lists->announced), lists->time, lists->is_show_confirmed};
       plant.heard = std::move(lists->heard);
@@ -128,12 +132,13 @@ class FileChange {
       : service_(service), read_(read), previews_scenes_(previews_scenes) {}
 
   void preview(const Call& call, std::string_view body) {
-    with_plant(service_, call, previews_scenes_, planner(call, body, true), [call](const Planned& planned, auto) {
-      if (!planned.plan) return call.refuse(422, planned.plan.error().message);
-      call.answer({{"changes", view_of(planned.plan->changes)},
-                   {"notes", planned.plan->notes},
-                   {"digest", digest_of(planned.plan->changes)}});
-    });
+    with_plant(service_, call, previews_scenes_, Routes::pending, planner(call, body, true),
+               [call](const Planned& planned, auto) {
+                 if (!planned.plan) return call.refuse(422, planned.plan.error().message);
+                 call.answer({{"changes", view_of(planned.plan->changes)},
+                              {"notes", planned.plan->notes},
+                              {"digest", digest_of(planned.plan->changes)}});
+               });
   }
 
   void carry_out(const Call& call, std::string_view body) {
@@ -145,7 +150,7 @@ class FileChange {
       const bool may_keep = planned.has_own_id && planned.plan && !planned.if_changes;
       return std::pair(std::make_shared<ShowThenPatch>(steps_of(std::move(planned))), may_keep);
     };
-    with_plant(service_, call, previews_scenes_, work,
+    with_plant(service_, call, previews_scenes_, Routes::pending, work,
                [this, call, sent](const auto& made, control::ShowVersion version) {
                  const auto& [steps, may_keep] = made;
                  steps->base = version;
@@ -196,7 +201,7 @@ void answer_with_file(Service& service, const Call& call, bool needs_scenes,
         plant.unheard.front() +
             " has not been heard, and may hold more than the store has; switch it on, or ask for an unconfirmed file");
   };
-  with_plant(service, call, needs_scenes, work,
+  with_plant(service, call, needs_scenes, Routes::playing, work,
              [call](http::Response response, auto) { call.responder->respond(std::move(response)); });
 }
 

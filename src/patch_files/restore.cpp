@@ -80,6 +80,7 @@ Snapshot renamed(Snapshot live, const Restore& restore) {
   for (auto& [receiver, outputs] : std::exchange(live.outputs, {}))
     live.outputs[name_of("device", receiver)] = std::move(outputs);
   std::ranges::for_each(live.routes, rename);
+  std::ranges::for_each(live.outgoing, rename);
   for (control::SaveScene& scene : live.scenes) {
     for (std::string& receiver : scene.receivers) receiver = name_of("device", receiver);
     std::ranges::for_each(scene.routes.value(), rename);

@@ -119,6 +119,42 @@ class ShowRestorer {
     }
   }
 
+  /// The removed node that last stood for `saved` on a named box, if this plant has given that place to a spare.
+  const Node* removed_on_a_spare(const Node& saved) const {
+    const Node* last = nullptr;
+    bool was_replaced = false;
+    for (const Node& old : running_.nodes) {
+      if (!old.removed || !can_become(old, saved)) continue;
+      if (old.uid != saved.uid && (old.name != saved.name || std::ranges::count(saved_.nodes, old.uid, &Node::uid) > 0))
+        continue;
+      was_replaced |= old.placed != 0;
+      if (!old.box.empty()) last = &old;
+    }
+    return was_replaced ? last : nullptr;
+  }
+
+  /// A node that returns with no `box` gets its last one from revise(). One with a saved `box` needs it here.
+  void return_to_last_spares() {
+    for (std::size_t each = 0; each < nodes_.size(); ++each) {
+      Node& node = saved_.nodes[each];
+      const Node* last = nodes_[each] || node.box.empty() ? nullptr : removed_on_a_spare(node);
+      if (last && !is_wanted(last->box)) std::tie(node.box, node.addresses) = std::tie(last->box, last->addresses);
+    }
+  }
+
+  /// Empty if that node keeps the box that it has.
+  const std::string& box_wanted_by(std::size_t each) const {
+    const Node& node = saved_.nodes[each];
+    return node.box.empty() && !nodes_[each] ? node.name : node.box;
+  }
+
+  bool is_wanted(const std::string& box) const {
+    for (std::size_t each = 0; each < nodes_.size(); ++each) {
+      if (box_wanted_by(each) == box) return true;
+    }
+    return false;
+  }
+
   /// A node with no `box` keeps the one that it has.
   void place_boxes(const HeardBoxes& heard) {
     const auto present = box_names_of(running_);
@@ -133,7 +169,9 @@ class ShowRestorer {
       Node& node = saved_.nodes[each];
       const std::string saved_box = std::exchange(node.box, {});
       const std::vector<std::string>& names = wanted[each];
-      const bool has_later_spare = now->placed != 0 || (saved_box.empty() && !now->box.empty());
+      const Node* earlier = removed_on_a_spare(node);
+      const bool has_later_spare = now->placed != 0 || (saved_box.empty() && !now->box.empty()) ||
+                                   (earlier && std::ranges::count(present[position_of(now)], earlier->box) > 0);
       if (std::ranges::find_first_of(names, present[position_of(now)]) != names.end()) continue;
       if (has_later_spare) {
         node.addresses = now->addresses;  // The saved ones are another box's.
@@ -148,6 +186,7 @@ class ShowRestorer {
         notes_.push_back(fmt::format("{} keeps its box, since {} cannot be heard.", node.name, saved_box));
       }
     }
+    return_to_last_spares();
     while (yield_to_kept_boxes(present)) {
     }
   }
@@ -162,7 +201,7 @@ class ShowRestorer {
     }
     for (std::size_t each = 0; each < nodes_.size(); ++each) {
       Node& node = saved_.nodes[each];
-      const auto holder = kept.find(node.box.empty() && !nodes_[each] ? node.name : node.box);
+      const auto holder = kept.find(box_wanted_by(each));
       if (holder == kept.end()) continue;
       notes_.push_back(fmt::format("The box {} stays {}, so check the box of {}: see `corvane box replace`.",
                                    holder->first, holder->second, node.name));

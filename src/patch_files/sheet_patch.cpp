@@ -1,6 +1,7 @@
 #include "patch_files/sheet_patch.hpp"
 
 #include <set>
+#include <span>
 
 #include "media/description.hpp"
 #include "show/labels.hpp"
@@ -77,15 +78,20 @@ class Importer {
     for (const auto& [output, numbered] : rows_) {
       if (!is_locked(numbered.first)) add_edit(numbered.first, made.patch.edits);
     }
+    for (Edit& edit : made.patch.edits) {
+      if (repeats_devices_delay(edit)) edit.delay_samples.reset();
+    }
     // A request needs a receiver, so a sheet of locked outputs alone asks for what is so already.
     if (const SheetRow& first = rows_.begin()->second.first; made.patch.edits.empty())
       made.patch.settings = {{first.receiver, first.output, 1, control::Setting::lock, 1}};
     made.notes = notes_on_carried_labels();
-    made.changes = differences(feeds_, feeds_after(made.patch.edits, feeds_));
+    made.changes = changes_of_routes(live_, [&](const OutputFeeds& it) { return feeds_after(made.patch.edits, it); });
     for (auto& [key, numbered] : labels_) {
-      const Label& label = made.labels.emplace_back(std::move(numbered.first));
-      made.changes.push_back(
-          show::change_of_label(label.name, label.index, label_of(label.of, label.name, label.index), label.text));
+      Label& label = numbered.first;
+      const std::string present = label_of(label.of, label.name, label.index);
+      if (label.text == present) continue;
+      made.changes.push_back(show::change_of_label(label.name, label.index, present, label.text));
+      made.labels.push_back(std::move(label));
     }
     return made;
   }
@@ -155,14 +161,13 @@ class Importer {
     if (!row.channel_label.empty() && streams_.contains(row.stream)) {
       const Label label{row.stream, row.channel.value_or(0), row.channel_label, Label::Of::channel};
       const Channel& last = feeds_.at({row.receiver, row.output}).source;
-      if (label.text == label_of(label.of, last.stream, last.index)) {
+      if (!plays_already(row) && label.text == label_of(label.of, last.stream, last.index)) {
         carried_.push_back({label, number});
       } else {
         asked.push_back(label);
       }
     }
     for (const Label& label : asked) {
-      if (label.text == label_of(label.of, label.name, label.index)) continue;
       const auto& [first, its_row] =
           labels_.try_emplace({label.of, label.name, label.index}, label, number).first->second;
       if (first.text != label.text)
@@ -207,6 +212,14 @@ class Importer {
       }
     }
     edits.push_back(std::move(edit));
+  }
+
+  /// An export writes every delay, and one that an edit names no longer follows the device's.
+  bool repeats_devices_delay(const Edit& edit) const {
+    const auto has_it = [&](const control::ListedOutput& it) { return it.delay_samples == edit.delay_samples; };
+    return edit.delay_samples == nodes_.at(edit.receiver)->delay_samples && !live_.in_doubt.contains(edit.receiver) &&
+           std::ranges::all_of(std::span(live_.outputs.at(edit.receiver)).subspan(edit.output, edit.channels.value()),
+                               has_it);
   }
 
   const Snapshot& live_;

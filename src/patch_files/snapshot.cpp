@@ -134,12 +134,24 @@ Snapshot snapshot_of(const std::vector<control::ListedDevice>& devices, std::vec
   for (const control::ListedDevice& device : devices) {
     if (!device.outputs.empty()) snapshot.outputs[device.name] = device.outputs;
     for (const control::ListedRoute& route : device.routes) add_route(device.name, route, snapshot.routes);
+    for (const control::ListedRoute& route : device.outgoing) add_route(device.name, route, snapshot.outgoing);
+    if (device.may_have_more) snapshot.in_doubt.insert(device.name);
   }
   for (control::ListedScene& scene : scenes) {
     for (const std::size_t route : scene.without_delay) scene.routes[route].delay_samples.reset();
     snapshot.scenes.push_back({std::move(scene.name), std::move(scene.receivers), std::move(scene.routes)});
   }
   return snapshot;
+}
+
+std::vector<control::ListedDevice> as_playing(std::vector<control::ListedDevice> devices) {
+  for (control::ListedDevice& device : devices) {
+    // Settings that are on their way may be meant only for the new routes.
+    if (device.live && !device.outgoing.empty() &&
+        std::ranges::none_of(device.outputs, &control::ListedOutput::is_pending))
+      device.routes = *device.live;
+  }
+  return devices;
 }
 
 OutputFeeds feeds_after(const std::vector<Edit>& edits, OutputFeeds feeds) {
@@ -186,8 +198,23 @@ std::vector<Difference> differences(const OutputFeeds& before, const OutputFeeds
   return found;
 }
 
+std::vector<Difference> changes_of_routes(const Snapshot& live,
+                                          const std::function<OutputFeeds(const OutputFeeds&)>& patch) {
+  const OutputFeeds listed = feeds_in(live);
+  std::vector<Difference> of_listed = differences(listed, patch(listed));
+  if (live.outgoing.empty()) return of_listed;
+  const OutputFeeds playing = feeds_after(live.outgoing, listed);
+  std::vector<Difference> found = differences(playing, patch(playing));
+  std::set<std::string> changed;
+  for (const Difference& each : found) changed.insert(each.name);
+  for (Difference& each : of_listed) {
+    if (!changed.contains(each.name)) found.emplace_back(std::move(each)).detail += "; this ends a pending change";
+  }
+  return found;
+}
+
 std::vector<Difference> differences(const Snapshot& before, const Snapshot& after) {
-  std::vector<Difference> found = differences(feeds_in(before), feeds_in(after));
+  std::vector<Difference> found = changes_of_routes(before, [&](const OutputFeeds&) { return feeds_in(after); });
   compare_settings(before, after, found);
   compare_scenes(before, after, found);
   return found;

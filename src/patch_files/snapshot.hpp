@@ -1,7 +1,9 @@
 // All that the receivers' tables hold at one moment, by name, and how two such moments differ.
 #pragma once
 
+#include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -14,9 +16,15 @@ struct Snapshot {
   std::map<std::string, std::vector<control::ListedOutput>> outputs;  ///< of each receiver
   std::vector<control::Edit> routes;  ///< additions, each followed by its backup if it has one
   std::vector<control::SaveScene> scenes;
+  // No file holds these two.
+  std::vector<control::Edit> outgoing{};  ///< routes that play on, in place of pending ones
+  std::set<std::string> in_doubt{};       ///< receivers that may hold more than this
 };
 
 Snapshot snapshot_of(const std::vector<control::ListedDevice>& devices, std::vector<control::ListedScene> scenes = {});
+
+/// `devices`, with the routes that are known to play on in place of the pending ones. A file holds these.
+std::vector<control::ListedDevice> as_playing(std::vector<control::ListedDevice> devices);
 
 /// One channel of a stream, or silence.
 struct Channel {
@@ -46,6 +54,10 @@ OutputFeeds feeds_in(const Snapshot& snapshot);
 
 /// One for each output. An output that a side lacks is silent there.
 std::vector<show::Difference> differences(const OutputFeeds& before, const OutputFeeds& after);
+
+/// What `patch` changes of the routes that play, and then of those that are only pending.
+std::vector<show::Difference> changes_of_routes(const Snapshot& live,
+                                                const std::function<OutputFeeds(const OutputFeeds&)>& patch);
 
 /// Of routes, outputs' settings and scenes.
 std::vector<show::Difference> differences(const Snapshot& before, const Snapshot& after);

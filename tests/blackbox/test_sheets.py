@@ -6,9 +6,9 @@ import pty
 import subprocess
 
 import pytest
-from live import PATIENCE_S, eventually
-from patching import add, ask, labels, patchable, playing, remove
-from product import CORVANE
+from live import PATIENCE_S, eventually, running, sleep
+from patching import add, apis_of, ask, labels, patchable, playing, remove
+from product import CORVANE, as_file
 
 pytestmark = pytest.mark.rig
 
@@ -19,6 +19,17 @@ keys;1;wedge-1;1;"Åsa; left";2,5;
 keys;2;wedge-1;2;=1+1;2,5;loud
 ;;;;;;
 vocal;;wedge-2;4;ボーカル;;
+"""
+TOWER = """
+switch = [{ name = "core" }]
+grandmaster = [{ name = "gm", switch = "core" }]
+controller = [{ name = "control", switch = "core" }]
+device = [
+  { name = "desk", kind = "console", switch = "core" },
+  { name = "guest", kind = "console", switch = "core", voter = false, keeper = false },
+  { name = "tower", kind = "amplifier", switch = "core", outputs = 4, delay = "100ms" },
+]
+stream = [{ name = ["mix", "next"], from = ["desk", "guest"], channels = 1 }]
 """
 ARRAY = ("array", 1, "main")
 IMPORTED = {ARRAY, ("wedge-1", 1, "keys"), ("wedge-2", 4, "vocal")}
@@ -89,3 +100,39 @@ def test_a_refused_sheet_stays_refused_under_its_id_when_the_cause_and_the_store
         assert "refused" in ask(plant, "route", "import", sheet, "--id", "once", code=2)
         eventually(api.is_settled)
         assert api.routes() == {ARRAY} and labels(api) == {}
+
+
+def test_a_devices_new_delay_reaches_the_outputs_whose_delay_a_sheet_has_only_repeated(tmp_path):
+    show, sheet = as_file(TOWER, tmp_path / "show.toml"), tmp_path / "sheet.csv"
+    with running("up", show) as plant:
+        api = apis_of(plant)["control"]
+        eventually(api.is_settled)
+        api.acknowledged(add("mix", "tower", 1), add("mix", "tower", 3, delay_samples=4800), add("mix", "tower", 4))
+        ask(plant, "route", "export", sheet, "--all")
+        api.acknowledged(add("mix", "tower", 4, delay_samples=7))
+        ask(plant, "route", "import", sheet)
+        api.acknowledged(add("mix", "tower", 2))
+        ask(plant, "show", "apply", as_file(TOWER.replace("100ms", "200ms"), show))
+        assert [route["delay_samples"] for route in api.get("/routes")["routes"]] == [9600, 9600, 4800, 4800]
+
+
+@pytest.mark.parametrize("save, load, name", [("route export", "route import", "sheet.csv"), ("backup", "restore", "backup")])
+def test_a_file_and_its_preview_go_by_the_route_that_plays_on_under_a_pending_patch(tmp_path, save, load, name):
+    of_next, fresh = tmp_path / f"next-{name}", tmp_path / name
+    with running("up", as_file(TOWER, tmp_path / "show.toml")) as plant:
+        api = apis_of(plant)["control"]
+        eventually(api.is_settled)
+        api.acknowledged(add("next", "tower"))
+        ask(plant, *save.split(), of_next)
+        api.acknowledged(add("mix", "tower"))
+        plant.fault("power-off", "node=guest")
+        sleep(1)
+        waiting = api.patch(add("next", "tower"), wait_ms=0).json["id"]
+        eventually(lambda: b"the old route plays on" in api.send("GET", f"/requests/{waiting}").body)
+
+        assert "from mix:1 (100ms) to next:1" in ask(plant, *load.split(), of_next, "--preview")
+        ask(plant, *save.split(), fresh)
+        assert "from next:1 (100ms) to mix:1 (100ms); this ends a pending change" in ask(plant, *load.split(), fresh, "--preview")
+        ask(plant, *load.split(), fresh)
+        assert api.routes() == {("tower", 1, "mix")}
+        eventually(lambda: playing(plant) == {("tower", 1, "mix")})

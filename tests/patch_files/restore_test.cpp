@@ -56,6 +56,33 @@ TEST(ARestore, GivesASpareItsPlaceUnlessALaterOneHasItOrOnlyTheFirstBoxIsRunning
   EXPECT_EQ(box_of_amp(restored(backup, running, {{}, {"spare-1"}})), "spare-2");
 }
 
+TEST(ARestore, BringsBackARemovedNodeOnItsLastSpareAndLeavesItThere) {
+  const auto with = [](const std::string& names) {
+    return parsed(std::string(kGig).insert(
+        kGig.find(R"({ name = "amp")"), "{ name = " + names + ", kind = 'amplifier', outputs = 2, voter = false }, "));
+  };
+  const auto replaced = [](const show::Show& running, const char* node, const char* spare) {
+    show::Show next = sound(revise(running, sound(with_spare(running, node, spare))));
+    next.nodes[find_node(next, node).value()].placed = 2;
+    return next;
+  };
+  const auto box_of = [](const show::Show& it, const char* node) { return it.nodes[find_node(it, node).value()].box; };
+  const show::Show friday = replaced(replaced(with("['foyer', 'bar']"), "foyer", "hired"), "bar", "spare-1");
+  const Backup backup = backup_of(friday, {});
+
+  show::Show running = replaced(friday, "bar", "spare-2");
+  for (const bool is_left_out : {true, false, true}) {
+    if (is_left_out) running = sound(revise(running, parsed(kGig)));
+    running = restored(backup, running, {{}, {"spare-1"}});
+    EXPECT_EQ(box_of(running, "bar"), "spare-2");
+    EXPECT_EQ(box_of(running, "foyer"), "hired");
+  }
+  const show::Show blank = sound(revise(with("['foyer', 'bar']"), parsed(kGig)));
+  EXPECT_EQ(box_of(restored(backup, blank), "bar"), "spare-1");
+  const show::Show lent = replaced(sound(revise(friday, with("'bar'"))), "bar", "hired");
+  EXPECT_EQ(box_of(restored(backup, sound(revise(lent, parsed(kGig)))), "foyer"), "hired");
+}
+
 TEST(ARestore, LeavesALaterSpareItsOwnAddresses) {
   const auto at = [](int host) {
     return parsed(std::string(kGig).insert(

@@ -139,6 +139,15 @@ TEST_F(Importing, NamesTheRowThatDoesNotFitTheShow) {
     EXPECT_THAT(mistake_of(import_rows(rows)), HasSubstr(words));
 }
 
+TEST_F(Importing, RefusesTwoLabelsForAChannelThoughOneIsItsPresentLabel) {
+  live.routes.push_back({control::Verb::add, "amp", 2, "main", 0, 1, 0});
+  for (const char* rows :
+       {"amp,1,main,1,Left\namp,3,main,1,L", "amp,1,main,1,L\namp,3,main,1,Left", "amp,1,main,1,Left\namp,4,main,1,L"})
+    EXPECT_THAT(mistake_of(import_rows(rows)), HasSubstr("row 3: row 2 gives channel 1 of main another label"));
+  EXPECT_EQ(import_rows("amp,1,main,1,Left\namp,3,main,1,").value().labels.size(), 1);
+  EXPECT_TRUE(import_rows("amp,1,main,1,L\namp,3,main,1,L").value().changes.empty());
+}
+
 TEST_F(Importing, JoinsRowsIntoRoutesInWhateverOrderTheyAre) {
   EXPECT_THAT(import_rows("amp,4,keys,2\namp,3,keys,1")->patch.edits,
               testing::ElementsAre(control::Edit{control::Verb::add, "amp", 2, "keys", 0, 2}));
