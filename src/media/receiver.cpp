@@ -72,9 +72,22 @@ void Receiver::prepare(std::span<const Route> routes) {
 SampleTime Receiver::patch(std::span<const Route> routes, SampleTime from) {
   if (now_) follow_latency(std::max(*now_, time_of(from)));
   has_file_routes_ = lacks_table_;
+  for (const Route& route : routes) resist_revert(route);
   last_patch_ = compile(routes, from, false);
   collect_routes();
   return patch_stamp();
+}
+
+/// A new pair would play the first source's missing inputs until it had failed over. So the old one stands for it, and
+/// has failed over already.
+void Receiver::resist_revert(const Route& route) {
+  if (!route.backup || route.is_on_backup()) return;
+  Route before = route;
+  before.backup->is_selected = true;
+  const auto found = find_route(routes_, before);
+  if (found == routes_.end() || !found->second.route->pair->would_fail_again()) return;
+  found->second.route->pair->known = route;
+  has_failovers_ = true;
 }
 
 /// A change of latency replaces every route. It neither joins nor leaves a stream, and frees nothing.

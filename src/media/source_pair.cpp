@@ -65,8 +65,10 @@ void SourcePair::before_first_plays(const Copy& copy, ShowTime now) {
   alone_ = 0;
   first_until_ = std::max(first_until_, end_of(copy, first));
   first_lacks_ = missing_channels_in(copy.datagram, first_lacks_);
-  first_lacks_from_ =
-      lacks_any(first.route, first_lacks_) ? std::optional(first_lacks_from_.value_or(copy.stamp)) : std::nullopt;
+  const bool lacks = lacks_any(first.route, first_lacks_);
+  if (first_lacks_from_ && (!lacks || copy.stamp > backup_heard_until_ + samples_in(kFailOverAfter + first.latency)))
+    would_fail_again_.set(false);
+  first_lacks_from_ = lacks ? std::optional(first_lacks_from_.value_or(copy.stamp)) : std::nullopt;
 }
 
 // The stamp is chosen ahead, and from the packets alone, so that every receiver of the route switches on one sample.
@@ -76,9 +78,11 @@ void SourcePair::weigh_missing_channels(const Copy& copy, ShowTime now) {
       copy.stamp > backup_heard_until_ + samples_in(kFailOverAfter))
     backup_is_whole_from_ = copy.stamp;
   backup_heard_until_ = copy.stamp;
-  if (!first_lacks_from_ || failed_ || is_on_backup()) return;
+  if (!first_lacks_from_) return;
   const SampleTime since = std::max(*first_lacks_from_, backup_is_whole_from_);
-  if (copy.stamp < since + samples_in(kFailOverAfter / 2)) return;
+  const bool is_better = copy.stamp >= since + samples_in(kFailOverAfter / 2);
+  would_fail_again_.set(is_better);
+  if (!is_better || failed_ || is_on_backup()) return;
   failed_ = whole_millisecond(std::max({since + samples_in(kFailOverAfter), first_until_, end_of(copy, backup)}));
   fail_over(now);
   failed_.reset();

@@ -30,6 +30,8 @@ class SourcePair {
   PatchedRoute& other_than(const PatchedRoute& source) { return &source == &first ? backup : first; }
   bool is_on_backup() const { return backup_from_.get() != kNoStamp; }
   bool is_selected(const PatchedRoute& source) const { return (&source == &backup) == is_on_backup(); }
+  /// True while the first source lacks an input of the route, and the backup has all.
+  bool would_fail_again() const { return would_fail_again_.get(); }
   Precedence precedence(const PatchedRoute& source, SampleTime stamp) const {
     return (&source == &backup) == (stamp >= backup_from_.get()) ? Precedence::selected : Precedence::fallback;
   }
@@ -46,6 +48,7 @@ class SourcePair {
   void fail_over(ShowTime now);
 
   Shared<SampleTime> backup_from_;
+  Shared<bool> would_fail_again_;
   std::atomic<bool>& news_;
   SampleTime first_until_;  ///< the end of its newest packet
   SampleTime backup_until_;

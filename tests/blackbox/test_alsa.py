@@ -148,12 +148,12 @@ def test_a_card_that_returns_with_its_capture_busy_plays_and_captures_once_that_
     amp.await_that(lambda: comes_back_exactly(hall))
 
 
-def start_controlled(hall, text):
+def start_controlled(hall, text, *for_recorder):
     """Returns the show, and a function that gives what a command prints."""
     write_noise(hall.folder / "noise.wav")
     show = as_file(hall.pace.show(text) + 'controller = [{ name = "control", switch = "core" }]\n', hall.folder / "show.toml")
     hall.add_machine("gm", 3).start_node("grandmaster", show, "--disk", hall.folder / "gm")
-    hall.add_machine("recorder", 4).start_node("device", show, "--disk", hall.folder / "recorder")
+    hall.add_machine("recorder", 4).start_node("device", show, "--disk", hall.folder / "recorder", *for_recorder)
     control = hall.add_machine("control", 7)
     control.start_node("controller", show, "--store", hall.folder / "control.db")
     return show, lambda *words: control.run(CORVANE, *words).stdout
@@ -177,6 +177,24 @@ def test_a_backup_takes_over_from_a_stream_that_lacks_one_of_its_inputs(hall, mo
     box.await_line("the sound card takes only 2 inputs")
     box.await_that(lambda: read_so_far(hall.folder / "recorder.wav")[:, 0].any(axis=1).sum() > 3 * RATE)
     assert read_so_far(hall.folder / "recorder.wav")[-RATE // 2 :, 3].any()
+
+
+@at_paces("deadlines")
+def test_a_revert_to_a_stream_that_still_lacks_an_input_leaves_the_backup_playing(hall, monkeypatch):
+    plug_in(hall.folder, monkeypatch, microphone="only capture")
+    text = SHOW.replace('"2, 1"', '"2-3"').replace("output = 3", 'output = 3, backup = "noise"')
+    show, ask = start_controlled(hall, text, "--listen", hall.folder)
+    box = hall.add_machine("box", 5).start_node("device", show, "--card", "microphone", "--period", 256, "--word-clock",
+                                                "--disk", hall.folder / "box")
+    box.await_line("the sound card takes only 2 inputs")
+    box.await_that(lambda: "The backup plays" in ask("alarm", "list"))
+    box.await_that(lambda: read_so_far(hall.folder / "recorder.wav")[-1:, 3].any())
+    before = len(read_so_far(hall.folder / "recorder.wav"))
+    box.await_that(lambda: "its backup plays on" in ask("route", "revert", "recorder", "--id", "back"))
+    until = len(read_so_far(hall.folder / "recorder.wav")) + 2 * RATE
+    box.await_that(lambda: len(read_so_far(hall.folder / "recorder.wav")) > until)
+    heard = read_so_far(hall.folder / "recorder.wav")[before:until]
+    assert (heard[:, 3] == heard[:, 1]).all()
 
 
 def test_a_tone_ends_when_its_box_gives_its_place_to_a_spare(hall, monkeypatch):

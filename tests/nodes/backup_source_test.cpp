@@ -285,7 +285,7 @@ TEST(ABackupSource, OutlastsAnotherPatchAndIsRevertedOnItsSample) {
   EXPECT_EQ(amplifier.play(200ms), "a10 b90.25 a99.75");
 }
 
-TEST(ABackupSource, DISABLED_PlaysOnThroughARevertToASourceThatStillLacksAnInput) {
+TEST(ABackupSource, PlaysOnThroughARevertToASourceThatStillLacksAnInput) {
   Amplifier amplifier;
   amplifier.run_until(12500us);
   amplifier.said[0].missing_channels = 1;
@@ -293,6 +293,23 @@ TEST(ABackupSource, DISABLED_PlaysOnThroughARevertToASourceThatStillLacksAnInput
   amplifier.route.backup->is_selected = false;
   amplifier.receiver().patch({&amplifier.route, 1}, kStart + media::samples_in(100ms));
   EXPECT_EQ(amplifier.play(200ms), "a34 b166");
+  EXPECT_TRUE(amplifier.route.is_on_backup());
+}
+
+TEST(ABackupSource, IsRevertedOnceTheMissingInputIsBackOrItHasItselfGone) {
+  for (const bool is_back : {true, false}) {
+    Amplifier amplifier;
+    if (!is_back) amplifier.networks[1] = lacking(50ms, 1s);
+    amplifier.run_until(12500us);
+    amplifier.said[0].missing_channels = 1;
+    amplifier.run_until(60ms);
+    if (is_back) amplifier.said[0].missing_channels = 0;
+    amplifier.run_until(80ms);
+    amplifier.route.backup->is_selected = false;
+    amplifier.receiver().patch({&amplifier.route, 1}, kStart + media::samples_in(100ms));
+    EXPECT_EQ(amplifier.play(200ms), is_back ? "a34 b66 a100" : "a34 b16 a150");
+    EXPECT_FALSE(amplifier.route.is_on_backup());
+  }
 }
 
 TEST(ABackupSource, GivesAFirstSourceThatHasNeverComeTwoSecondsToStart) {

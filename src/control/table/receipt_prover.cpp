@@ -106,7 +106,8 @@ bool ReceiptProver::is_proved(const Table& table, const Outputs& outputs, const 
     }
     if (!receipt.reverts() || !output.on_backup() || !table.source(output.stream())) return;
     receipt.set_result(Receipt::SUPERSEDED);
-    receipt.set_reason(table.source(output.stream())->name + " is not arriving, so its backup plays on");
+    receipt.set_reason(table.source(output.stream())->name +
+                       " is not arriving or lacks an input, so its backup plays on");
   });
   if (receipt.result() == Receipt::SUPERSEDED) return true;
   std::string reason;
