@@ -8,7 +8,6 @@ from nmos import NOW, Client, Registry
 from patching import add, apis_of, ask, patchable, playing, show_file
 from product import as_file
 from test_nmos import FOREIGN, OFF, after, is_over, salvo, wait_until_armed
-from test_successor_clients import StillOpen
 
 pytestmark = pytest.mark.rig
 
@@ -80,16 +79,32 @@ def test_a_narrower_stream_ends_all_of_the_one_before_and_spares_the_neighbours(
     eventually(lambda: playing(plant) - playing(plant, "array") == left)
 
 
-@pytest.mark.xfail(reason="an open bug", strict=True, raises=StillOpen)
 def test_a_narrower_stream_ends_the_one_before_beyond_a_patch_of_the_crews(room):
     _, api, client = room
     assert client.patch("wedge-1:1", client.connection_to("drums")).status == 200
     api.acknowledged(add("vocal", "wedge-1", 4))
     assert client.patch("wedge-1:1", client.connection_to("keys")).status == 200
-    left = feeds(api, "wedge-1")
-    assert left[:2] == [(1, 2, "keys", 1), (4, 1, "vocal", 1)]
-    if left[2:]:
-        raise StillOpen(left)
+    assert feeds(api, "wedge-1") == [(1, 2, "keys", 1), (4, 1, "vocal", 1)]
+
+
+def test_a_narrower_stream_spares_the_rest_of_the_one_before_if_a_neighbour_has_activated_that(room):
+    _, api, client = room
+    assert client.patch("wedge-1:1", client.connection_to("drums")).status == 200
+    api.acknowledged(add("vocal", "wedge-1", 4))
+    assert client.patch("wedge-1:5", ON).status == 200
+    assert client.patch("wedge-1:1", client.connection_to("keys")).status == 200
+    assert feeds(api, "wedge-1") == [(1, 2, "keys", 1), (4, 1, "vocal", 1), (5, 4, "drums", 5)]
+
+
+def test_a_narrower_stream_ends_the_one_before_though_an_apply_has_changed_that(room, tmp_path):
+    plant, api, client = room
+    assert client.patch("wedge-1:1", client.connection_to("drums")).status == 200
+    edited = (tmp_path / "show.toml").read_text().replace('from = "box"', 'from = "box", packet_samples = 24')
+    ask(plant, "show", "apply", as_file(edited, tmp_path / "edited.toml"))
+    eventually(lambda: client.get(client.path("receivers", "wedge-1:1") + "/active")["transport_file"]["data"] is None)
+    restart(plant, api)
+    assert client.patch("wedge-1:1", client.connection_to("keys")).status == 200
+    assert feeds(api, "wedge-1") == [(1, 2, "keys", 1)]
 
 
 def test_each_receiver_of_a_bulk_request_gets_its_own_output_whatever_the_order(room):

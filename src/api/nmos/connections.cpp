@@ -164,9 +164,11 @@ void Connections::take(std::vector<control::ListedDevice> devices) {
 void Connections::follow_route(const Terminal& receiver) {
   if (const auto found = notes_.find(receiver.id); found != notes_.end()) {
     State& notes = found->second;
-    if (notes.stream != stream_of(route_of(receiver))) {
+    if (const std::optional<media::Stream> stream = stream_of(route_of(receiver)); notes.stream != stream) {
       notes.active = {};
-      notes.channels = 0;
+      // An apply may only have changed its description.
+      if (!stream || !notes.stream || control::stream_key(*stream) != control::stream_key(*notes.stream))
+        notes.channels = 0;
       notes.failure.reset();
       if (!notes.under_way && !notes.has_staged_since) notes.staged = {};
     }

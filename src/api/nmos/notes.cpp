@@ -55,7 +55,8 @@ bool Cut::has_left(const media::Route& route) const {
 }
 
 std::optional<std::string> stored_text(const Notes& notes) {
-  if (notes.staged.is_null() && notes.active.is_null() && !notes.disabled && !notes.cut && !notes.failure)
+  if (notes.staged.is_null() && notes.active.is_null() && !notes.disabled && !notes.cut && !notes.failure &&
+      notes.channels == 0)
     return std::nullopt;
   Json fields{{"staged", notes.staged},
               {"active", notes.active},
