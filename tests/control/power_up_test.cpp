@@ -120,7 +120,17 @@ TEST_F(ARackThatStarts, InTheMiddleOfASwapWaitsAMomentForTheNewStreamOnceItHasSh
   }
 }
 
-TEST_F(ARackThatStarts, DISABLED_AfterOneSwapToAStreamThatCameAndDiedIsSilentLikeItsNeighbours) {
+TEST_F(ARackThatStarts, PlaysItsOldRouteIfOnlyAnotherStreamOfTheRequestHasCome) {
+  model.node(0).power_off();
+  model.silent_streams = {2};
+  ask(Patch{{swap(0, 0, 2), swap(1, 0, 1), swap(2, 0, 2)}});
+  ASSERT_EQ(playing(1), Feeds{stereo(0, 1)});
+  model.node(0).power_on();
+  model.run_for(3s);
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
+}
+
+TEST_F(ARackThatStarts, AfterOneSwapToAStreamThatCameAndDiedIsSilentLikeItsNeighbours) {
   model.node(0).power_off();
   const Reply reply = ask(Edit{Verb::swap, "*", 0, "mix-1"});
   ASSERT_EQ(playing(1), Feeds{stereo(0, 1)});

@@ -164,6 +164,7 @@ void RouteClient::hear(proto::Ops&& ops) {
   inbox_.released = std::max(inbox_.released, ops.released());
   inbox_.is_new = true;
   inbox_.has_more = ops.has_more();
+  inbox_.arrivals = ops.arrivals();
   inbox_.ops.clear();
   for (proto::Op& op : *ops.mutable_ops()) {
     if (!is_valid(op)) {
@@ -294,6 +295,9 @@ void RouteClient::take(proto::Op op, LocalTime now, std::optional<media::SampleT
   driver_.before_change(table_, op);
   if (switcher_.held().serial == 0) end_overtaken_swaps(table_, op);
   step(table_, op);
+  for (const proto::Ops::Arrival& arrival : inbox_.arrivals) {
+    if (switcher_.held().serial == 0 && arrival.request() == op.request()) end_swaps(table_, arrival);
+  }
 
   TableChange change{op.has_show() ? TableCause::took_show : op.has_close() ? TableCause::other : TableCause::took};
   const proto::Receipt* receipt = table_.receipt(op.request(), op.digest());
