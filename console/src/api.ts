@@ -2,7 +2,7 @@
 import { useEffect, useRef, useState } from "preact/hooks";
 
 export class Refusal extends Error {
-  constructor(readonly status: number, why: string) {
+  constructor(readonly status: number, why: string, readonly ticket?: string) {
     super(why);
   }
 }
@@ -30,15 +30,6 @@ interface Question {
   patienceMs?: number;
 }
 
-/** The leader runs a change only under its present ticket, so that no late copy of one can run. */
-export let ticket = "none";
-
-function parse(text: string) {
-  const answer = JSON.parse(text);
-  ticket = answer.ticket ?? ticket;
-  return answer;
-}
-
 /** Throws a Refusal if the controller says no, and something else if it says nothing. */
 export async function fetchText(path: string, { method, body, of = controller, patienceMs = 4000 }: Question) {
   const abort = new AbortController();
@@ -55,8 +46,9 @@ export async function fetchText(path: string, { method, body, of = controller, p
     });
     if (response.type === "opaqueredirect") throw new Refusal(307, "this controller does not lead");
     const text = await response.text();
-    if (!response.ok) throw new Refusal(response.status, parse(text).error);
-    return text;
+    if (response.ok) return text;
+    const { error, ticket } = JSON.parse(text);
+    throw new Refusal(response.status, error, ticket);
   } finally {
     clearTimeout(timer);
     unanswered.delete(abort);
@@ -64,7 +56,7 @@ export async function fetchText(path: string, { method, body, of = controller, p
 }
 
 export const ask = async <T>(path: string, question: Question = {}): Promise<T> =>
-  parse(await fetchText(path, question));
+  JSON.parse(await fetchText(path, question));
 
 export const sdpOf = (stream: string) => fetchText(`/streams/${encodeURIComponent(stream)}/sdp`, {});
 

@@ -7,12 +7,22 @@ import { Live } from "../live";
 import { State } from "../parts/marks";
 import { Output } from "../types";
 import { counted, pageOf, samplesIn } from "../words";
-import { Changes, useChanges } from "./patch/changes";
+import { anyOutputs, Change, Changes, useChanges } from "./patch/changes";
 import { Confirmation } from "./patch/confirmation";
 
 const mostRows = 64;
 const tone = { level_dbfs: -20, hz: 1000, seconds: 10 };
 const silenceS = 10;
+
+type Place = { receiver: string; output?: number };
+
+/** At least the outputs that the controller will take it for: all from a pattern's first bracket on counts as a star. */
+function outputsAt({ receiver, output }: Place, { plant }: Live) {
+  const pattern = new RegExp(`^${receiver.replace(/[[\\].*/, "*").replace(/[^\w*-]/g, ".").replace(/\*+/g, ".*")}$`);
+  const names = [...plant.devices.keys()].filter((name) => pattern.test(name));
+  if (receiver === "*" || names.length === 0) return [anyOutputs];
+  return names.map((name) => ({ receiver: name, output: output ?? 1, channels: output ? 1 : Infinity }));
+}
 
 /** A mute keeps its place among the mutes, and waits for nothing else. */
 const set = (changes: Changes, label: string, ...edits: object[]) =>
@@ -107,7 +117,9 @@ const useOutputs = (query: string | null, changes: Changes) =>
 
 export function Outputs({ live, subject }: { live: Live; subject?: string }) {
   const usual = useChanges();
-  const changes: Changes = { ...usual, send: (change) => usual.send({ ...change, isLeaderless: live.onlyMutes }) };
+  const setBy = ({ queue, body }: Change) =>
+    queue === "mutes" ? (body as { edits: Place[] }).edits.flatMap((place) => outputsAt(place, live)) : undefined;
+  const changes: Changes = { ...usual, send: (change) => usual.send({ ...change, isLeaderless: live.onlyMutes, sets: setBy(change) }) };
   const [search, setSearch] = useState<string | null>(null);
   const [asking, setAsking] = useState<"Mute" | "Unmute" | null>(null);
   const words = search?.trim();

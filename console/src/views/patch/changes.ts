@@ -1,6 +1,6 @@
 // Sends a change, follows it to its outcome, and remembers how to take it back.
 import { useEffect, useState } from "preact/hooks";
-import { ask, pause, Refusal, ticket } from "../../api";
+import { ask, pause, Refusal } from "../../api";
 import { Tone, toneOfOutcome } from "../../tones";
 import { Feed, Health, Output, Outputs, Reply, Route, Show } from "../../types";
 
@@ -12,6 +12,8 @@ export interface Change {
   patienceMs?: number;
   /** A mute or an unmute that was made while no controller led. */
   isLeaderless?: boolean;
+  /** The outputs that it may mute or unmute. */
+  sets?: Outputs[];
   /** The outputs that it may alter. Without them it cannot be undone. */
   touches?: Outputs[];
   /** Changes of one queue keep their order. */
@@ -109,6 +111,8 @@ interface Open {
   change: Change;
   emergency: boolean;
   accepted: boolean;
+  /** It runs only under the leader's present one, so no late copy can. One from before it was made would mark it as a retry. */
+  ticket?: string;
   /** The controller's last answer was that it cannot take it yet. */
   isPutOff?: boolean;
   /** Told with its acknowledgement. */
@@ -120,12 +124,14 @@ const open: Open[] = [];
 
 const isApply = ({ path }: Change) => /^\/(show|sheet|restore|labels|streams\/.*)$/.test(path);
 const mayTouchAny = (change: Change) => change.path.startsWith("/scenes/") || isApply(change);
-const isLeaderlessMute = ({ isLeaderless, label }: Change) => isLeaderless && label.startsWith("Mute");
+const isMute = ({ label }: Change) => label.startsWith("Mute");
+const anyOverlap = (some: Outputs[], others: Outputs[]) => some.some((it) => others.some((its) => overlap(it, its)));
 
+/** `one` is the earlier. */
 function orderMatters(one: Change, other: Change) {
-  if ([one, other].every(isLeaderlessMute)) return false;
+  if (other.isLeaderless && isMute(one) && one.sets && other.sets) return !isMute(other) && anyOverlap(one.sets, other.sets);
   if (one.queue || other.queue) return one.queue === other.queue;
-  if (one.touches && other.touches) return one.touches.some((it) => other.touches?.some((its) => overlap(it, its)));
+  if (one.touches && other.touches) return anyOverlap(one.touches, other.touches);
   return [one, other].every((change) => change.touches || mayTouchAny(change));
 }
 
@@ -161,12 +167,10 @@ async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>)
   const turn = ++desk.sending;
   const report = (outcome: string, reason?: string) =>
     (turn === desk.sending || outcome !== "pending") && tell(label, outcome, reason);
-  // It keeps its ticket until that is turned away, so that a new leader knows it for a retry.
-  let sentUnder = mine.change.isLeaderless ? "none" : ticket;
   for (report("pending"); ; ) {
     try {
       await awaitTurn(mine);
-      const reply = await ask<Reply>(`${path}?wait_ms=1000`, { method, body: { ...request, ticket: sentUnder }, patienceMs });
+      const reply = await ask<Reply>(`${path}?wait_ms=1000`, { method, body: { ...request, ticket: mine.ticket ?? "none" }, patienceMs });
       await onAccepted?.(reply);
       onAccepted = undefined;
       mine.accepted = true;
@@ -175,13 +179,19 @@ async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>)
     } catch (error) {
       if (error instanceof Refusal && error.status !== 503 && error.status !== 307)
         return report("not acknowledged", error.message);
+      const before = mine.ticket;
+      if (error instanceof Refusal) mine.ticket = error.ticket ?? before;
+      if (mine.ticket && !before) {
+        for (const each of ahead(mine)) each.accepted &&= each.ticket === mine.ticket;
+        continue;
+      }
       // With no leader nothing is accepted, so a mute must make way for the next, and an unmute must not linger.
       const isOvertaken = open.some((it) => it.change.isLeaderless && ahead(it).includes(mine));
       const wasSent = error instanceof Refusal && error.message.startsWith("no controller is known to lead");
-      if (isOvertaken || (wasSent && label.startsWith("Unmute"))) return report("not acknowledged", (error as Error).message);
+      if (isOvertaken || (wasSent && mine.change.isLeaderless && !isMute(mine.change)))
+        return report("not acknowledged", (error as Error).message);
       for (const each of [...ahead(mine), mine]) each.accepted = false;
       mine.isPutOff = error instanceof Refusal && error.status === 503;
-      if (mine.isPutOff && !wasSent) sentUnder = ticket;
       const why = wasSent || (mine.isPutOff && isApply(mine.change)) ? (error as Refusal).message : "the controller is not answering";
       report("pending", `${why}; it will be sent again`);
       await pause(500);
@@ -189,12 +199,13 @@ async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>)
   }
 }
 
-type Log = { entries: { id: string; order: number }[] };
+type Log = { entries: { id: string; order: number }[]; ticket: string };
 let lastOrder = 0;
 
-/** Where the log ends now. */
-async function endOfLog() {
-  const { entries } = await ask<Log>(`/log?after=${lastOrder}&limit=10000`);
+/** Where the log ends now. That gives the change its ticket too. */
+async function endOfLog(mine: Open) {
+  const { entries, ticket } = await ask<Log>(`/log?after=${lastOrder}&limit=10000`);
+  mine.ticket = ticket;
   return (lastOrder = entries[entries.length - 1]?.order ?? lastOrder);
 }
 
@@ -235,7 +246,7 @@ function send(change: Change) {
     const isRecall = change.path.startsWith("/scenes/");
     const look = async () => ({
       show: await showFacts(),
-      since: await endOfLog(),
+      since: await endOfLog(mine),
       before: await feedsOn(touches),
       outputs: isRecall ? await outputsOn(touches) : [],
     });
