@@ -44,6 +44,7 @@ class EtcdKeeper final : public Store::Keeper {
     for (int failures = 0; !stop.stop_requested();) {
       const Result<> tried = lease_.maintain().and_then([&] { return campaign(store, stop); });
       if (!tried && !lease_.holds()) store.publish({});
+      if (!tried && failures + 1 == kFailuresWorthTelling && enrolled_ == 0) follow_a_survivor(store);
       if (!tried && ++failures >= kFailuresWorthTelling) store.tell(platform::DiskFailed{tried.error().message});
       if (tried && std::exchange(failures, 0) >= kFailuresWorthTelling) store.tell(platform::DiskFenced{});
       store.await_commit(tried ? kPoll : kPoll / 4, stop);
@@ -155,6 +156,17 @@ class EtcdKeeper final : public Store::Keeper {
     const Contents written = following_->log.read_more().value_or(Contents{});
     const auto record = written.find(settings_.followed_key);
     if (record != written.end() && std::exchange(following_->told, record->second) != record->second)
+      store.tell(platform::DiskFollowed{{*record}});
+  }
+
+  /// For a controller that starts while there is no quorum. The reader is its own, so that one member's word settles
+  /// neither the cluster nor the folder.
+  void follow_a_survivor(Store& store) const {
+    if (settings_.followed_key.empty()) return;
+    EtcdKeeper reader(settings_);
+    reader.etcd_.do_without_quorum();
+    const Contents contents = reader.peek().value_or(Contents{});
+    if (const auto record = contents.find(settings_.followed_key); record != contents.end())
       store.tell(platform::DiskFollowed{{*record}});
   }
 

@@ -27,6 +27,11 @@ std::uint64_t cluster_in(const Json& reply) {
                                    : 0;
 }
 
+Json from_own_copy(Json transaction) {
+  for (Json& read : transaction["success"]) read["request_range"]["serializable"] = true;
+  return transaction;
+}
+
 }  // namespace
 
 EtcdGateway::EtcdGateway(const std::vector<http::Address>& members, std::string caller,
@@ -71,7 +76,8 @@ tl::expected<Json, EtcdGateway::Failure> EtcdGateway::call(std::string_view meth
   // A renewal from within another call must leave that call's connection alone.
   if (!cluster_ && members_.size() > 1 && !is_waiting_) choose_cluster();
   const std::size_t member = present_;
-  tl::expected<Json, Failure> reply = ask_patiently(method, request.dump(), extra_patience);
+  tl::expected<Json, Failure> reply =
+      ask_patiently(method, needs_quorum_ ? request.dump() : from_own_copy(request).dump(), extra_patience);
   if (reply && !cluster_) cluster_ = cluster_in(*reply);
   if (reply && cluster_in(*reply) == cluster_) {
     failures_ = 0;
@@ -109,7 +115,8 @@ tl::expected<Json, EtcdGateway::Failure> EtcdGateway::ask(http::Client& member, 
                                                           std::string body, Duration patience,
                                                           const std::function<bool()>& keeps_waiting) const {
   // A member that is cut off from its leader then says so at once.
-  const http::Fields headers{{"grpc-metadata-hasleader", "true"}, {"user-agent", "corvane/" + caller_}};
+  const http::Fields headers{{"grpc-metadata-hasleader", needs_quorum_ ? "true" : "false"},
+                             {"user-agent", "corvane/" + caller_}};
   const auto response =
       member.send({"POST", fmt::format("/v3/{}", method), headers, std::move(body)}, patience, keeps_waiting);
 

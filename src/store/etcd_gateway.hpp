@@ -27,6 +27,10 @@ class EtcdGateway {
   /// One try. After a failure that is no refusal the call may have taken effect, or may yet.
   tl::expected<Json, Failure> call(std::string_view method, const Json& request, Duration extra_patience = {});
 
+  /// From now on a member answers reads from its own copy, which needs no quorum and may be behind.
+  void do_without_quorum() { needs_quorum_ = false; }
+  bool needs_quorum() const { return needs_quorum_; }
+
   /// Called again and again while an answer is slow. It renews the lease, which shows whether the member is alive.
   void while_waiting(std::function<void()> renew) { renew_ = std::move(renew); }
 
@@ -49,6 +53,7 @@ class EtcdGateway {
     Duration read{};
     Duration write{};
   } patience_;
+  bool needs_quorum_ = true;
   bool is_waiting_ = false;  ///< inside renew_()
   std::string caller_;
   std::size_t present_ = 0;

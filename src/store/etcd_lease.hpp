@@ -31,7 +31,7 @@ class EtcdLease {
   /// One try, if one is due. When etcd has let it lapse, the next call takes out another.
   Result<> maintain() {
     const Clock::time_point now = Clock::now();
-    if (id_ != 0 && now < renewed_.load() + kRenewal) return {};
+    if (!etcd_.needs_quorum() || (id_ != 0 && now < renewed_.load() + kRenewal)) return {};
     const bool fresh = id_ == 0;
     const auto reply = fresh ? etcd_.call("lease/grant", {{"TTL", kTerm.count()}}) : renew();
     if (!reply) return fail("{}", reply.error().why);

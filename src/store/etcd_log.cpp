@@ -63,7 +63,7 @@ Result<EtcdLog::Pieces> EtcdLog::read_pieces() {
   std::string from = key_of(next_piece_);
   std::string why = "the lease lapsed while the store was read";
   std::size_t limit = kBytesInARead / kPieceBytes;
-  for (lease_.maintain(); lease_.holds(); lease_.maintain()) {
+  for (lease_.maintain(); lease_.holds() || !etcd_.needs_quorum(); lease_.maintain()) {
     Json range = get(from, end_key());
     range["request_range"]["limit"] = std::to_string(limit);
     // Pieces that were read on both sides of another leader's write might not fit together.

@@ -10,12 +10,10 @@ from live import PATIENCE_S, eventually, rig_module, running, sleep
 from patching import apis_of, show_file
 from product import as_file, key_file
 from test_boxes import plug_in
-from test_successor_clients import StillOpen
 from test_zone_tokens import GUEST, OPERATOR, SHOW, TOKENS
 
 pytestmark = rig_module("leaderless-mutes")
 
-OPEN_BUG = pytest.mark.xfail(reason="an open bug", strict=True, raises=StillOpen)
 BYTES_IN_100_MS = 4800 * 8 * 3
 
 
@@ -88,15 +86,13 @@ def test_a_standbys_mute_reaches_outputs_that_its_file_lacks(tmp_path):
         assert len(plant.leader().get("/outputs?receiver=array")["outputs"]) == 10
 
 
-@pytest.mark.parametrize("restarts", [False, pytest.param(True, marks=OPEN_BUG)])
+@pytest.mark.parametrize("restarts", [False, True])
 def test_a_standbys_mute_reaches_a_spare_without_etcds_quorum(tmp_path, restarts):
     with two_controllers(tmp_path, "--also", tmp_path / "show.toml") as plant:
         plug_in(plant.rig, plant.leader(), "spare-1", "array")
         assert plant.rig.ask("box", "replace", "array", "spare-1", "--wait", PATIENCE_S).returncode == 0
         plant.edit_with_no_quorum(False, {"muted": True}, restarts=restarts)
-        sleep(3)
-        if plant.levels() != {(True, 0)}:
-            raise StillOpen(plant.levels())
+        eventually(lambda: plant.levels() == {(True, 0)})
 
 
 def test_a_guest_mutes_only_her_zone_without_etcds_quorum(tmp_path):
@@ -142,6 +138,23 @@ def test_both_of_the_consoles_mutes_are_saved_when_etcds_quorum_returns(tmp_path
             page.shows("#news", "but is not saved")
         plant.etcd.cut.clear()
         eventually(lambda: [entry["who"] for entry in plant.leader().get("/log")["entries"]].count("console") == 2)
+
+
+def test_the_consoles_mute_is_saved_though_another_rack_was_unmuted_meanwhile(tmp_path):
+    with two_controllers(tmp_path) as plant, chromium() as page:
+        page.open(plant.leader().address.geturl())
+        page.shows("#verdict", "Protected")
+        page.go("outputs")
+        plant.lose_quorum()
+        page.shows("#news", "Nothing but mutes")
+        for verb, receiver in ("Mute", "array"), ("Mute", "wedge-1"), ("Unmute", "wedge-1"), ("Mute", "wedge-2"):
+            page.type("[aria-label='Find receivers']", receiver)
+            page.press(f"{verb} these")
+            page.press(f"{verb} now")
+        page.shows("#news", "*wedge-2*: pending, no controller is known to lead")
+        plant.etcd.cut.clear()
+        eventually(lambda: [entry["who"] for entry in plant.leader().get("/log")["entries"]].count("console") == 2)
+        eventually(lambda: {each["receiver"] for each in plant.leader().get("/outputs")["outputs"] if each["muted"]} == {"array", "wedge-2"})
 
 
 def test_the_console_mutes_and_takes_that_back_without_etcds_quorum(tmp_path):
