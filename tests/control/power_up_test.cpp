@@ -120,6 +120,24 @@ TEST_F(ARackThatStarts, InTheMiddleOfASwapWaitsAMomentForTheNewStreamOnceItHasSh
   }
 }
 
+// tests/bugs/spare-lacks-an-unsaved-mute
+TEST_F(ARackThatStarts, DISABLED_AsASpareHasTheUnsavedMuteThatWasListedForItsNode) {
+  model.store().full = true;
+  ask(Patch{.settings = {{rack(0), 0, {}, Setting::mute, 1}}}, 1s);
+  model.controller().power_off();
+  model.store().full = false;
+  model.controller().power_on();
+  model.run_for(5s);
+  model.node(0).power_off();
+  ask(ApplyShow{model.edited_file([](Plant& it) { it.devices[0].placed = 2; })}, 5s);
+  model.node(0).power_on();
+  reboot_with(model.node(0), {});
+  int sounding = 0;
+  model.on_tick = [&] { sounding += !playing(0).empty() && model.node(0).settings[0][Setting::mute] == 0; };
+  model.run_for(5s);
+  EXPECT_EQ(sounding, 0);
+}
+
 TEST_F(ARackThatStarts, PlaysItsOldRouteIfOnlyAnotherStreamOfTheRequestHasCome) {
   model.node(0).power_off();
   model.silent_streams = {2};
