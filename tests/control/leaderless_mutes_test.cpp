@@ -159,8 +159,7 @@ TEST_F(Leaderless, AMuteReachesARackThatHasMissedItsNewName) {
   EXPECT_TRUE(is_muted());
 }
 
-// tests/bugs/leaderless-mute-misses-a-removed-rack
-TEST_F(Leaderless, DISABLED_AMuteOfAllReachesARackThatHasMissedItsRemoval) {
+TEST_F(Leaderless, AMuteOfAllReachesARackThatHasMissedItsRemoval) {
   model.node(0).cut = {true, true};
   model.run_for(5s);
   const Blob file = model.edited_file([](Plant& plant) {
@@ -172,9 +171,17 @@ TEST_F(Leaderless, DISABLED_AMuteOfAllReachesARackThatHasMissedItsRemoval) {
             Outcome::acknowledged);
   lose_the_store();
   model.node(0).cut = {};
-  desk().mute_without_leader(request(Patch{.settings = {{"*", 0, {}, Setting::mute, 1}}}));
+  const Patch all{.settings = {{"*", 0, {}, Setting::mute, 1}}};
+  const std::size_t for_a_guest = desk().mute_without_leader(request(all), desk().show()->version);
   model.run_for(500ms);
-  EXPECT_TRUE(playing(0).empty() || is_muted());
+  EXPECT_FALSE(is_muted());
+  EXPECT_EQ(desk().mute_without_leader(request(all)), for_a_guest);
+  model.run_for(500ms);
+  EXPECT_TRUE(is_muted());
+  model.controller().reboot();
+  model.on_tick = [&] { ASSERT_TRUE(playing(0).empty() || is_muted()); };
+  model.run_for(5s);
+  EXPECT_TRUE(playing(0).empty());
 }
 
 TEST_F(Leaderless, ARetryOfAMuteReachesARackThatHasRestarted) {

@@ -21,6 +21,11 @@ constexpr std::size_t kMostEntries = 128;
 /// Edits times devices, which bounds the work of one turn.
 constexpr std::size_t kMostMatches = 1 << 20;
 
+/// One that was off when it was removed plays on until a leader tells it. The show no longer has its outputs.
+std::vector<Span> spans_of(const OutputEdit& edit, const Plant::Device& device) {
+  return spans_set_by(edit, device.removed ? kAllOutputs.count : device.outputs, device.displays);
+}
+
 }  // namespace
 
 std::size_t LeaderlessMutes::submit(const Request& request, std::optional<ShowVersion> up_to, LocalTime now) {
@@ -33,16 +38,18 @@ std::size_t LeaderlessMutes::submit(const Request& request, std::optional<ShowVe
     if (edit.value == 0 && request.ticket.value_or(0) != 0) return 0;
     bool fits = false;
     for (const Plant::Device& device : plant_.devices) {
-      if (!matches(edit.receiver, device.name) || spans_set_by(edit, device.outputs, device.displays).empty()) continue;
-      fits = is_pattern(edit.receiver) || edit.output + edit.channels.value_or(1) <= device.outputs;
-      parts[&device].push_back(&edit);
+      if (!matches(edit.receiver, device.name) || spans_of(edit, device).empty()) continue;
+      if (!device.removed)
+        fits = is_pattern(edit.receiver) || edit.output + edit.channels.value_or(1) <= device.outputs;
+      // A removed device is in no guest's zone.
+      if (!device.removed || !up_to) parts[&device].push_back(&edit);
     }
     if (!fits) return 0;
   }
   is_crowded_ = plant_.has_crowded_trunk();
   const Entry entry{.request = key_of(request.id), .digest = digest_of_request(request), .up_to = up_to};
   for (const auto& [device, own] : parts) add(*device, entry, own, now);
-  return parts.size();
+  return std::ranges::count_if(parts, [](const auto& it) { return !it.first->removed; });
 }
 
 /// A retry keeps its place among the entries, and does not go again to a receiver that has had it in this life.
@@ -68,7 +75,7 @@ void LeaderlessMutes::add(const Plant::Device& device, Entry entry, const std::v
     added.names.insert(edit->receiver);
     // The receiver may have gained outputs that this controller does not know of.
     const bool is_whole = edit->output == 0 && !edit->channels;
-    for (const Span span : is_whole ? std::vector{kAllOutputs} : spans_set_by(*edit, device.outputs, device.displays)) {
+    for (const Span span : is_whole ? std::vector{kAllOutputs} : spans_of(*edit, device)) {
       std::fill_n(added.outputs.begin() + span.first, span.count, edit->value != 0);
       std::fill_n(unmuted.begin() + span.first, span.count, edit->value == 0);
     }
