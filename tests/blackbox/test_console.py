@@ -161,6 +161,36 @@ def test_a_change_that_has_to_be_sent_again_does_not_overwrite_the_operators_nex
     eventually(lambda: wedge(plant) == set())
 
 
+@pytest.mark.parametrize("is_muted_again", [False, True])
+def test_an_unmute_waits_for_a_gain_that_has_to_be_sent_again_and_a_mute_for_neither(page, url, is_muted_again):
+    api = Api(url, OPERATOR)
+
+    def set_wedge(**edit):
+        assert api.send("POST", "/outputs?wait_ms=10000", {"edits": [{"receiver": "wedge", **edit}]}).status == 200
+
+    def levels():
+        return [(it["muted"], it["gain_db"]) for it in api.get("/outputs?receiver=wedge")["outputs"][:2]]
+
+    set_wedge(output=1, muted=True)
+    earlier = len(api.get("/log")["entries"])
+    page.go("outputs/wedge")
+    page.find("[aria-label='Mute wedge:1'][aria-pressed=true]")
+    hold_the_first_change(page, "throw new TypeError('lost on the way');")
+    page.type("[aria-label='Gain of wedge:1']", "-40", Keys.ENTER)
+    page.shows("#news", "it will be sent again")
+    page.press("Mute wedge:1")
+    page.shows("#news", "Unmute wedge:1: pending, it waits for an earlier change")
+    if is_muted_again:
+        page.press("Mute these")
+        page.press("Mute now")
+        eventually(lambda: levels() == [(True, 0)] * 2)
+    page.run("window.released = true")
+    eventually(lambda: outcomes_since(api, earlier) == [True, True])
+    assert levels() == [(is_muted_again, -40), (is_muted_again, 0)]
+    assert ["-40" in it["what"] for it in api.get("/log")["entries"][earlier:]] == [not is_muted_again, is_muted_again]
+    set_wedge(muted=False, gain_db=0)
+
+
 def test_undo_takes_back_the_latest_change_though_that_has_had_no_answer_yet(plant, page, url):
     api = Api(url, OPERATOR)
     patch_output_1(page, "vocal")

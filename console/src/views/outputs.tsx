@@ -117,8 +117,7 @@ const useOutputs = (query: string | null, changes: Changes) =>
 
 export function Outputs({ live, subject }: { live: Live; subject?: string }) {
   const usual = useChanges();
-  const setBy = ({ queue, body }: Change) =>
-    queue === "mutes" ? (body as { edits: Place[] }).edits.flatMap((place) => outputsAt(place, live)) : undefined;
+  const setBy = ({ body }: Change) => ((body as { edits?: Place[] }).edits ?? [body as Place]).flatMap((it) => outputsAt(it, live));
   const changes: Changes = { ...usual, send: (change) => usual.send({ ...change, isLeaderless: live.onlyMutes, sets: setBy(change) }) };
   const [search, setSearch] = useState<string | null>(null);
   const [asking, setAsking] = useState<"Mute" | "Unmute" | null>(null);

@@ -12,12 +12,11 @@ export interface Change {
   patienceMs?: number;
   /** A mute or an unmute that was made while no controller led. */
   isLeaderless?: boolean;
-  /** The outputs that it may mute or unmute. */
+  /** The outputs whose settings it may alter. */
   sets?: Outputs[];
   /** The outputs that it may alter. Without them it cannot be undone. */
   touches?: Outputs[];
-  /** Changes of one queue keep their order. */
-  queue?: string;
+  queue?: "mutes" | "settings";
   /** The rest of it, which the controller has been asked for, or why it cannot be sent. It keeps its place meanwhile. */
   rest?: Promise<Partial<Change> | string>;
 }
@@ -125,14 +124,13 @@ const open: Open[] = [];
 const isApply = ({ path }: Change) => /^\/(show|sheet|restore|labels|streams\/.*)$/.test(path);
 const mayTouchAny = (change: Change) => change.path.startsWith("/scenes/") || isApply(change);
 const isMute = ({ label }: Change) => label.startsWith("Mute");
-const anyOverlap = (some: Outputs[], others: Outputs[]) => some.some((it) => others.some((its) => overlap(it, its)));
+const reachOf = (change: Change) => change.sets ?? change.touches ?? (mayTouchAny(change) ? [anyOutputs] : []);
 
-/** `one` is the earlier. */
+/** `one` is the earlier. A mute waits only for unmutes. */
 function orderMatters(one: Change, other: Change) {
-  if (other.isLeaderless && isMute(one) && one.sets && other.sets) return !isMute(other) && anyOverlap(one.sets, other.sets);
-  if (one.queue || other.queue) return one.queue === other.queue;
-  if (one.touches && other.touches) return anyOverlap(one.touches, other.touches);
-  return [one, other].every((change) => change.touches || mayTouchAny(change));
+  if ((isMute(other) || other.isLeaderless) && one.queue !== other.queue) return false;
+  if (isMute(one) && isMute(other)) return false;
+  return reachOf(one).some((it) => reachOf(other).some((its) => overlap(it, its)));
 }
 
 const ahead = (mine: Open) => open.slice(0, open.indexOf(mine)).filter(({ change }) => orderMatters(change, mine.change));
@@ -141,9 +139,14 @@ const ahead = (mine: Open) => open.slice(0, open.indexOf(mine)).filter(({ change
 const mustWait = (mine: Open) =>
   ahead(mine).some((it) => !it.accepted && !(it.isPutOff && (isApply(it.change) || isApply(mine.change))));
 
+/** True of an unmute that waits for a gain or a patch, and so makes a later mute wait for that too. */
+const holdsUpAMute = (mine: Open) =>
+  ahead(mine).every((it) => it.accepted || it.change.queue !== "mutes") &&
+  open.some((it) => isMute(it.change) && ahead(it).includes(mine));
+
 /** The controller takes changes in the order in which they reach it, so a later one must not get there first. */
 async function awaitTurn(mine: Open) {
-  while (mustWait(mine)) await pause(50);
+  while (mustWait(mine) && !holdsUpAMute(mine)) await pause(50);
 }
 
 async function inTurn(change: Change, work: (mine: Open) => Promise<unknown>) {
@@ -170,6 +173,8 @@ async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>)
   for (report("pending"); ; ) {
     try {
       await awaitTurn(mine);
+      // With a ticket it may be on its way already, and must get there before the mute.
+      if (mustWait(mine) && holdsUpAMute(mine) && !mine.ticket) return report("not sent", "a later mute overtook it");
       const reply = await ask<Reply>(`${path}?wait_ms=1000`, { method, body: { ...request, ticket: mine.ticket ?? "none" }, patienceMs });
       await onAccepted?.(reply);
       onAccepted = undefined;
