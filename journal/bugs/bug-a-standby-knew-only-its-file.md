@@ -9,6 +9,6 @@
 **Fix.** A standby reads each new record of the leader's log, and takes the show from it. A guest's zones are checked against that show, and a rack that runs a later version is left out.
 `/alarms` gives one alarm with its 503, so a client still looks for a leader first. In the console, a later mute or unmute ends the retries of the earlier, and an unmute is sent only once.
 
-**Cost.** A standby reads the store once for each leader, and asks for more ten times a second. A controller that *starts* with no quorum still has only its file.
+**Cost.** A standby reads the store once for each leader, and asks for more ten times a second. A controller that *starts* with no quorum [reads a surviving member](bug-a-controller-that-started-without-a-quorum-missed-spares.md).
 
 **Test.** `test_leaderless_mutes.py`, and `leaderless_mutes_test.cpp`.

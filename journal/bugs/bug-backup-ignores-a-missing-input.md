@@ -14,5 +14,4 @@ A route with a backup reads each packet's list of sources. That was not timed.
 
 **Test.** `ABackupSource.IsSelectedIfTheFirstLacksAnInput*`, `ThatIsAwayLeaves*` and `test_a_backup_takes_over_from_a_stream_that_lacks_one_of_its_inputs`.
 
-**Still open.** An independent test reverted such a route, and heard 86 to 89 ms of silence. A revert makes a new `SourcePair`, which waits afresh, and fails over only after all that has already arrived.
-The new pair would have to inherit what the old one knew of both sources. That has not been tried. `tests/bugs/revert-to-a-missing-input-cuts-the-sound` is expected to fail.
+That left [a revert](bug-revert-to-a-missing-input-cut-the-sound.md).

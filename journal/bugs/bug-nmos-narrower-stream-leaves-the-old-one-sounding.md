@@ -12,5 +12,4 @@
 
 **Test.** `test_a_narrower_stream_ends_all_of_the_one_before_and_spares_the_neighbours`, `test_each_receiver_of_a_bulk_request_gets_its_own_output_whatever_the_order`.
 
-**Still open.** An independent test found that the old stream plays on beyond an output that the crew has patched, where `left_over` stops, and after an apply that changes its description, when `follow_route` forgets the activation's width.
-Removing all within that width would also take a route of the crew's that has the same channels, since the listing does not say who patched an output. No fix has been tried. `test_a_narrower_stream_ends_the_one_before_beyond_a_patch_of_the_crews` is expected to fail.
+That left [two cases](bug-nmos-narrower-stream-still-left-the-old.md).

@@ -8,6 +8,6 @@
 
 **Fix.** `SIGUSR1` gives the order for all its cables. An option would have stayed in a service's file, and accepted any delay at every start.
 
-**Cost.** The signal no longer ends a node.
+**Cost.** The signal no longer ends a node. It does end a program that uses the library, so the advice is for `corvane` nodes only. The library promises to handle no signals, and a handler there would break that.
 
 **Test.** `test_a_box_is_given_accept_cable_by_a_signal_with_no_controller_running`.

@@ -6,8 +6,10 @@
 
 **Cause.** A swap plays its old route until the new stream comes. The rack cannot tell a stream that has yet to come from one that came and died.
 
-**Fix.** None yet. The leader knows from the other racks' receipts, and could name such requests in a new field of `Ops`, which older racks pass over. Giving the operation a past sample would cut the old route with no new field, but the reply would then claim that sample for every rack.
+**Fix.** The leader knows from the other racks' receipts. With the operations for a rack that is starting, it names each request and stream that another rack has proved. A rack that has played nothing yet then keeps no old route under those.
+Giving the operation a past sample would have needed no new field, but the reply would then claim that sample for every rack.
 
-**Cost.** None.
+**Cost.** A new field of `Ops`, which older racks pass over. Nothing stored changes. At most 64 of a request's receivers are looked at. A returning rack that alone cannot get the new stream is silent, where it played the old one.
+A rack that has begun to play before a controller reaches it keeps its old route until the new stream comes, as any running rack does. So does one whose swap came by an apply.
 
-**Test.** `returning-rack-plays-its-old-source`, an expected failure.
+**Test.** `ARackThatStarts.AfterOneSwapToAStreamThatCameAndDiedIsSilentLikeItsNeighbours`, and `.PlaysItsOldRouteIfOnlyAnotherStreamOfTheRequestHasCome`.

@@ -10,6 +10,7 @@ from live import PATIENCE_S, eventually, rig_module, running, sleep
 from patching import apis_of, show_file
 from product import as_file, key_file
 from test_boxes import plug_in
+from test_successor_clients import StillOpen
 from test_zone_tokens import GUEST, OPERATOR, SHOW, TOKENS
 
 pytestmark = rig_module("leaderless-mutes")
@@ -30,17 +31,17 @@ class Plant:
     def leader(self):
         return eventually(lambda: next((each for each in self.apis if each.get("/controller")["leading"] and each.is_settled()), None))
 
-    def lose_quorum(self):
+    def lose_quorum(self, lost=NAMES[:2]):
         eventually(lambda: len({each.get("/health")["show_version"] for each in self.apis}) == 1)
-        self.etcd.cut.update(NAMES[:2])
+        self.etcd.cut.update(lost)
         eventually(lambda: all("etcd at" in each.send("GET", "/routes").json.get("error", "") for each in self.apis))
 
-    def edit_with_no_quorum(self, has_led, *edits, restarts=False):
+    def edit_with_no_quorum(self, has_led, *edits, restarts=False, lost=NAMES[:2]):
         first = self.leader()
         api = next(each for each in self.apis if (each is first) == has_led)
         eventually(self.rig.is_playing)
         sleep(1)
-        self.lose_quorum()
+        self.lose_quorum(lost)
         if restarts:
             self.rig.fault("power-off", "node=control-*", "for=1s")
             sleep(3)
@@ -93,6 +94,17 @@ def test_a_standbys_mute_reaches_a_spare_without_etcds_quorum(tmp_path, restarts
         assert plant.rig.ask("box", "replace", "array", "spare-1", "--wait", PATIENCE_S).returncode == 0
         plant.edit_with_no_quorum(False, {"muted": True}, restarts=restarts)
         eventually(lambda: plant.levels() == {(True, 0)})
+
+
+@pytest.mark.xfail(reason="an open bug", strict=True, raises=StillOpen)
+def test_a_controller_that_starts_with_no_member_of_etcd_mutes_a_spare(tmp_path):
+    with two_controllers(tmp_path, "--also", tmp_path / "show.toml") as plant:
+        plug_in(plant.rig, plant.leader(), "spare-1", "array")
+        assert plant.rig.ask("box", "replace", "array", "spare-1", "--wait", PATIENCE_S).returncode == 0
+        plant.edit_with_no_quorum(False, {"muted": True}, restarts=True, lost=NAMES)
+        sleep(3)
+        if plant.levels() != {(True, 0)}:
+            raise StillOpen(plant.levels())
 
 
 def test_a_guest_mutes_only_her_zone_without_etcds_quorum(tmp_path):
