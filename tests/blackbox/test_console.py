@@ -175,11 +175,13 @@ def test_an_unmute_waits_for_a_gain_that_has_to_be_sent_again_and_a_mute_for_nei
     earlier = len(api.get("/log")["entries"])
     page.go("outputs/wedge")
     page.find("[aria-label='Mute wedge:1'][aria-pressed=true]")
-    hold_the_first_change(page, "throw new TypeError('lost on the way');")
+    hold_the_first_change(page, "window.tries = (window.tries ?? 0) + 1; throw new TypeError('lost on the way');")
     page.type("[aria-label='Gain of wedge:1']", "-40", Keys.ENTER)
-    page.shows("#news", "it will be sent again")
+    page.until(lambda: page.run("return window.tries"))
     page.press("Mute wedge:1")
-    page.shows("#news", "Unmute wedge:1: pending, it waits for an earlier change")
+    tries = page.run("return window.tries")
+    page.until(lambda: page.run("return window.tries") > tries + 1)
+    assert outcomes_since(api, earlier) == []
     if is_muted_again:
         page.press("Mute these")
         page.press("Mute now")
