@@ -45,8 +45,9 @@ BoxRound check_boxes(const control::ControllerApi& leader, const std::vector<std
   for (NodeId id = 0; id < running.nodes.size(); ++id) {
     show::Node& node = running.nodes[id];
     const auto has_power = [&](const std::string& box) { return powered.contains(box); };
-    if (node.role != show::Role::device || reached.contains(node.name) || std::ranges::any_of(boxes[id], has_power))
-      continue;
+    // A removed node's name may be another's now.
+    const bool is_reached = !node.removed && reached.contains(node.name);
+    if (node.role != show::Role::device || is_reached || std::ranges::any_of(boxes[id], has_power)) continue;
     if (is_advised("--switched-off")) off.push_back(node.name);
     const std::optional<NodeId> cables = cables_of(node, hardware, inventory);
     if (node.removed || !cables) continue;
