@@ -25,6 +25,9 @@ bool is_installed(const show::Node& node) {
   return !node.removed && node.role != Role::network_switch && node.role != Role::wall_socket;
 }
 
+/// No machine may have two nodes with one duty, but for `device`.
+Role duty_of(const show::Node& node) { return node.is_grandmaster() ? Role::grandmaster : node.role; }
+
 std::vector<double> costs_of(const show::Show& show) {
   std::vector<double> costs(show.nodes.size(), kCostOfANode);
   for (const show::Stream& stream : show.streams) {
@@ -60,12 +63,12 @@ class Placer {
     std::erase_if(waiting_, [&](NodeId id) {
       const show::Node& node = show_.nodes[id];
       const bool votes = node.voter && few_vote;
-      if (node.role == Role::device && !node.keeper && !votes) return false;
+      if (duty_of(node) == Role::device && !node.keeper && !votes) return false;
       const auto crowding = [&](const std::vector<NodeId>& others) {
         std::tuple<int, int, std::size_t> alike{0, 0, others.size()};
         for (const NodeId each : others) {
           const show::Node& other = show_.nodes[each];
-          std::get<0>(alike) += node.role != Role::device && node.role == other.role ? 1 : 0;
+          std::get<0>(alike) += duty_of(node) != Role::device && duty_of(node) == duty_of(other) ? 1 : 0;
           std::get<1>(alike) += (votes && other.voter) || (node.keeper && other.keeper) ? 1 : 0;
         }
         return alike;
@@ -121,13 +124,16 @@ class Placer {
     std::map<Role, NodeId> first;
     for (const NodeId id : nodes) {
       const show::Node& node = show_.nodes[id];
-      const auto [other, is_first] = first.try_emplace(node.role, id);
-      if (is_first) continue;
-      const std::string both = fmt::format("{} and {}", show_.nodes[other->second].name, node.name);
-      if (node.role != Role::device) {
-        return fail("{} would both be lost with {}; give each a machine of its own", both, machine.name);
+      for (const Role duty : {node.role, duty_of(node)}) {
+        const NodeId other = first.try_emplace(duty, id).first->second;
+        if (other == id) continue;
+        const std::string both = fmt::format("{} and {}", show_.nodes[other].name, node.name);
+        if (duty != Role::device) {
+          return fail("{} would both be lost with {}; give each a machine of its own, with `holds`", both,
+                      machine.name);
+        }
+        if (!machine.card.empty()) return fail("{} cannot share the card of {}", both, machine.name);
       }
-      if (!machine.card.empty()) return fail("{} cannot share the card of {}", both, machine.name);
     }
     return {};
   }
@@ -155,10 +161,14 @@ Result<Placement> place(const show::Show& show, const show::Machines& machines, 
   if (const Result<> known = check_machines(show, machines); !known) return tl::unexpected(known.error());
   Placer placer(show, machines);
   placer.pin([](const std::string& node, const show::Machine& it) { return show::matches_any(it.holds, node); });
-  placer.pin([](const std::string& node, const show::Machine& it) { return it.name == node; });
-  placer.pin([&](const std::string& node, const show::Machine& it) {
+  const auto has_its_disk = [&](const std::string& node, const show::Machine& it) {
     return earlier.contains(node) && earlier.at(node) == it.name;
-  });
+  };
+  // A renamed node may have another machine's name.
+  placer.pin(
+      [&](const std::string& node, const show::Machine& it) { return it.holds.empty() && has_its_disk(node, it); });
+  placer.pin([](const std::string& node, const show::Machine& it) { return it.name == node; });
+  placer.pin(has_its_disk);
   if (needs_overlays(machines)) {
     placer.spread_the_vital();
     placer.fill();

@@ -47,5 +47,40 @@ TEST(Placement, StenholtFillsEightMachinesAndNoneHasTwoVotersOrTwoKeepers) {
   EXPECT_EQ(std::set<NodeId>(devices.begin(), devices.end()).size(), 600);
 }
 
+show::Show show_with(const std::string& devices) {
+  return show::parse_show(R"(name = "Gig"
+grandmaster = [{ name = "gm" }]
+controller = [{ name = "control" }]
+)" + devices)
+      .value();
+}
+
+std::string home_of(std::string_view name, const show::Show& show, const show::Machines& machines,
+                    const Homes& earlier = {}) {
+  for (std::size_t machine = 0; const std::vector<NodeId>& nodes : Placement(place(show, machines, earlier).value())) {
+    if (std::ranges::any_of(nodes, [&](NodeId it) { return show.nodes[it].name == name; }))
+      return machines.list[machine].name;
+    ++machine;
+  }
+  return {};
+}
+
+TEST(Placement, TwoNodesThatSwapNamesStayOnTheRacksThatHaveTheirFirstNames) {
+  const show::Show show = show_with(R"(device = [{ name = ["left", "right"], kind = "amplifier" }])");
+  const show::Machines machines =
+      show::parse_machines(R"(machine = [{ name = ["gm", "control", "left", "right"], red = "r", blue = "b" }])")
+          .value();
+  EXPECT_EQ(home_of("left", show, machines), "left");
+  EXPECT_EQ(home_of("left", show, machines, {{"left", "right"}, {"right", "left"}}), "right");
+}
+
+TEST(Placement, ADeviceThatMayLeadSharesNoMachineWithAnotherGrandmaster) {
+  const show::Show show = show_with(
+      R"(device = [{ name = "amp", kind = "amplifier" }, { name = "desk", kind = "console", grandmaster = true }])");
+  const show::Machines servers = show::parse_machines(R"(machine = [{ name = "m{1..2}", cores = 4 }])").value();
+  EXPECT_NE(home_of("gm", show, servers), home_of("desk", show, servers));
+  EXPECT_FALSE(place(show, servers, {{"gm", "m1"}, {"desk", "m1"}}));
+}
+
 }  // namespace
 }  // namespace corvane::deploy
