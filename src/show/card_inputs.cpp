@@ -60,6 +60,8 @@ CardInputs with_remembered(CardInputs used, const CardInputs& remembered) {
   return used;
 }
 
+NodeId card_of(const Stream& stream) { return stream.card_owner.value_or(stream.sender); }
+
 /// By the StreamIds of `next`. A stream that is added again has the inputs of the last one of its name.
 std::vector<CardInputs> former_inputs(const Show& current, const std::vector<CardInputs>& used, const Show& next) {
   std::vector<CardInputs> former(next.streams.size());
@@ -68,7 +70,7 @@ std::vector<CardInputs> former_inputs(const Show& current, const std::vector<Car
     const bool is_new = each >= used.size();
     for (std::size_t old = is_new ? 0 : each; old < (is_new ? used.size() : each + 1); ++old) {
       const Stream& was = current.streams[old];
-      if (was.sender == stream.sender && (!is_new || (was.removed && was.name == stream.name)))
+      if (card_of(was) == stream.sender && (!is_new || (was.removed && was.name == stream.name)))
         former[each] = with_remembered(used[old], was.card_inputs);
     }
   }
@@ -125,6 +127,10 @@ void keep_card_inputs(const Show& current, Show& next) {
     Stream& stream = next.streams[each];
     stream.card_inputs = with_remembered(all[each], former[each]);
     if (in_order[stream.sender] && stream.card_inputs == all[each]) stream.card_inputs.clear();
+    stream.card_owner.reset();
+    if (each >= used.size() || width_of(stream) > 0 || card_of(current.streams[each]) == stream.sender) continue;
+    stream.card_inputs = with_remembered(used[each], current.streams[each].card_inputs);
+    if (!stream.card_inputs.empty()) stream.card_owner = card_of(current.streams[each]);
   }
 }
 

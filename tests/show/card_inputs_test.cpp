@@ -19,6 +19,7 @@ struct Sent {
   std::string name;
   int channels = 1;
   std::string more{};
+  std::string from = "box";
 };
 
 Result<Show> file_of(const std::vector<Sent>& streams) {
@@ -26,11 +27,12 @@ Result<Show> file_of(const std::vector<Sent>& streams) {
 switch = [{ name = "core" }]
 grandmaster = [{ name = "gm", switch = "core" }]
 controller = [{ name = "control", switch = "core" }]
-device = [{ name = "box", kind = "stage-box", switch = "core" }]
+device = [{ name = ["box", "desk"], kind = "stage-box", switch = "core" }]
 )";
-  for (const auto& [name, channels, more] : streams)
-    text += fmt::format("[[stream]]\nname = '{}'\nfrom = 'box'\nchannels = {}\n{}\n", name, channels, more);
-  return parse_show(text);
+  for (const auto& [name, channels, more, from] : streams)
+    text += fmt::format("[[stream]]\nname = '{}'\nfrom = '{}'\nchannels = {}\n{}\n", name, from, channels, more);
+  const Show running;  // so that no WAV file is looked for
+  return parse_show(text, "show.toml", {.sent_to = &running});
 }
 
 /// By way of the store.
@@ -69,6 +71,14 @@ TEST(CardInputs, AStreamThatShrinksOrGoesMovesNoOtherAndGetsItsInputsBack) {
               UnorderedElementsAre("drums 1", "keys 2", "vocal 3", "bass 4"));
   EXPECT_THAT(wiring(applied(fewer, {{"keys"}, {"drums", 2}, {"bass"}})),
               UnorderedElementsAre("drums 1-2", "keys 3", "bass 4"));
+}
+
+TEST(CardInputs, AStreamThatAnotherBoxPlaysFromAFileGetsItsInputsBackOnlyOnItsOwnCard) {
+  const Sent played{"vocal", 1, "wav = 'take.wav'", "desk"};
+  const Show soundcheck = applied(applied(applied(first(), {{"vocal"}}), {played}), {played});
+  EXPECT_THAT(wiring(applied(soundcheck, {{"vocal"}})), ElementsAre("vocal 3"));
+  EXPECT_THAT(wiring(applied(applied(soundcheck, {}), {{"vocal"}})), ElementsAre("vocal 3"));
+  EXPECT_THAT(wiring(applied(soundcheck, {{"vocal", 1, "", "desk"}})), ElementsAre("vocal 1"));
 }
 
 TEST(CardInputs, NewStreamsTakeTheInputsThatAreFreeSoACardNeverRunsOut) {
