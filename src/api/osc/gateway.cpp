@@ -1,6 +1,8 @@
 #include "api/osc/gateway.hpp"
 
+#include <linux/sockios.h>
 #include <sodium.h>
+#include <sys/ioctl.h>
 
 #include <boost/algorithm/string/trim.hpp>
 #include <boost/asio/io_context.hpp>
@@ -26,6 +28,8 @@ constexpr Duration kBetweenReports = 1s;
 constexpr Duration kBetweenComplaints = 10s;
 /// Between two reports. A peer may answer each refusal with another packet that cannot be read.
 constexpr int kMostUnreadable = 10;
+/// A packet that lay unread for longer may have been obeyed by another controller, and undone since.
+constexpr Duration kLongestUnread = 1s;
 constexpr std::size_t kShortestPasscode = 16;
 
 constexpr char kScene[] = "/corvane/scene";
@@ -116,6 +120,13 @@ bool take_prefix(std::string& address, const std::string& prefix) {
   return true;
 }
 
+/// Of the packet that was read last. The first call makes the kernel stamp them.
+Duration age_of_packet(Udp::socket& socket) {
+  timespec stamp{};
+  if (ioctl(socket.native_handle(), SIOCGSTAMPNS, &stamp) != 0) return {};
+  return std::chrono::system_clock::now().time_since_epoch() - stamp.tv_sec * 1s - stamp.tv_nsec * 1ns;
+}
+
 class Answer final : public http::Responder {
  public:
   explicit Answer(std::function<void(const http::Response&)> use) : use_(std::move(use)) {}
@@ -136,6 +147,7 @@ class UdpGateway final : public Gateway {
   UdpGateway(Service& service, Door door)
       : service_(service), senders_(std::move(door.senders)), prefix_(std::move(door.prefix)), socket_(io_, door.at) {
     socket_.non_blocking(true);
+    age_of_packet(socket_);
     receive();
     thread_ = std::thread([this] {
       const auto stay = asio::make_work_guard(io_);
@@ -211,7 +223,7 @@ class UdpGateway final : public Gateway {
     if (message.address == kStatus) {
       for (const Udp::endpoint& to : origin.listeners) report(status(), to);
     }
-    if (!*request) return;
+    if (!*request || (!service_.knows_a_leader() && age_of_packet(socket_) > kLongestUnread)) return;
     const auto tell = [this, origin, address = message.address](const http::Response& response) {
       const Json answer = Json::parse(response.body);
       // A desk sends to every controller, and a standby leaves the answer to the leader, known to it or not.
