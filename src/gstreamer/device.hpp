@@ -28,7 +28,6 @@ GstCaps* caps_of(const corvane_format& format);
 
 struct Device {
   std::unique_ptr<corvane_device, decltype(&corvane_close)> handle{nullptr, corvane_close};
-  std::atomic<int> video_stream = CORVANE_INVALID;  ///< that a sink sends, and by which the sound is placed
   SharedOutputs outputs;
 };
 

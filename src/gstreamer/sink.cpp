@@ -2,6 +2,7 @@
 #include <gst/base/gstbasesink.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstdlib>
 #include <cstring>
 #include <span>
@@ -39,8 +40,24 @@ struct Sink {
       stream = corvane_find_stream(connection.get(), name.c_str(), &format);
     }
     if (stream < 0) post_error(&base->element, "the show gives this device no stream \"" + name + "\" without a `wav`");
-    if (stream >= 0 && format.channels == 0) connection.shared().video_stream = stream.load();
+    if (stream >= 0 && format.channels == 0) note_video_stream();
     return stream >= 0;
+  }
+
+  GObject* pipeline() const {
+    GstObject* top = &base->element.object;
+    while (top->parent != nullptr) top = top->parent;
+    return &top->object;
+  }
+
+  /// A pipeline keeps the video stream that it sends from each device, and its sound is placed by that.
+  GQuark video_key() const { return g_quark_from_string(("corvane video " + connection.arguments).c_str()); }
+
+  void note_video_stream() const { g_object_set_qdata(pipeline(), video_key(), GINT_TO_POINTER(stream + 1)); }
+
+  int pipelines_video_stream() const {
+    const int noted = GPOINTER_TO_INT(g_object_get_qdata(pipeline(), video_key()));
+    return noted > 0 ? noted - 1 : CORVANE_INVALID;
   }
 
   /// A stream gets a new number with a new packet size, or when the show is loaded afresh. False if the stream of that
@@ -51,7 +68,7 @@ struct Sink {
     if (found < 0) return true;
     if (std::memcmp(&now, &format, sizeof format) != 0) return false;
     stream = found;
-    if (format.channels == 0) connection.shared().video_stream = found;
+    if (format.channels == 0) note_video_stream();
     return true;
   }
 
@@ -89,7 +106,7 @@ struct Sink {
     const std::int64_t moved = ts_offset();
     const std::int64_t earliest =
         samples_in(gst_element_get_base_time(&base->element) + gst_base_sink_get_latency(base)) + kLead;
-    const int video = format.channels == 0 ? stream.load() : connection.shared().video_stream.load();
+    const int video = format.channels == 0 ? stream.load() : pipelines_video_stream();
     const std::int64_t picture = corvane_next_picture(connection.get(), video, earliest + jumps);
     const std::int64_t placed =
         format.channels == 0 || picture < 0 ? picture : corvane_next_picture(connection.get(), video, picture + 1);

@@ -1,5 +1,5 @@
 /* Plays the pipeline in its arguments for 20 buffers of the element `counter`, pauses it, and plays 20 more.
- * If BREAK is `seek` or `ready`, it seeks to the start or stops in place of the pause. */
+ * If BREAK is `seek` or `ready`, it seeks to the start or stops in place of the pause. If it is `camera`, it readies a second pipeline. */
 #include <gst/gst.h>
 
 static gint buffers;
@@ -22,6 +22,8 @@ int main(int argc, char** argv) {
     gst_element_seek_simple(pipeline, GST_FORMAT_TIME, GST_SEEK_FLAG_FLUSH, 0);
   } else if (g_strcmp0(g_getenv("BREAK"), "ready") == 0) {
     gst_element_set_state(pipeline, GST_STATE_READY);
+  } else if (g_strcmp0(g_getenv("BREAK"), "camera") == 0) {
+    gst_element_set_state(gst_parse_launch("videotestsrc ! corvanevideosink stream=view device=d", NULL), GST_STATE_PAUSED);
   } else {
     gst_element_set_state(pipeline, GST_STATE_PAUSED);
     g_usleep(500000);

@@ -18,7 +18,9 @@ static int number_of_stream(void) { return getenv("RENUMBER") && buffers >= 10; 
 corvane_device* corvane_open(const char* const* arguments, char* error, size_t size) { return malloc(1); }
 void corvane_close(corvane_device* device) { free(device); }
 int64_t corvane_time_jumps(const corvane_device* device) { return buffers >= 10 ? -(int64_t)(STEP) : 0; }
-int64_t corvane_next_picture(const corvane_device* device, int stream, int64_t from) { return CORVANE_INVALID; }
+int64_t corvane_next_picture(const corvane_device* device, int stream, int64_t from) {
+  return stream >= 0 && getenv("GRID") ? (from + 959) / 960 * 960 : CORVANE_INVALID;
+}
 
 int64_t corvane_now(const corvane_device* device) {
   struct timespec now;

@@ -237,6 +237,12 @@ def test_a_cue_that_is_begun_again_as_it_plays_keeps_its_start(tmp_path, how):
     assert len(lengths) > 30 and set(lengths) == {2400} and np.diff(firsts).min() >= 2400
 
 
+def test_a_camera_in_another_pipeline_does_not_move_the_sound(tmp_path):
+    pipeline = "audiotestsrc samplesperbuffer=2400 ! identity name=counter ! corvaneaudiosink stream=s device=d"
+    firsts, _, _ = on_a_stepping_device(tmp_path, 0, pipeline, ["BREAK=camera", "GRID=1", build_player(tmp_path)])
+    assert len(firsts) > 30 and set(np.diff(firsts)) == {2400}
+
+
 def test_a_cue_that_begins_a_little_before_the_last_has_ended_keeps_its_start(tmp_path):
     (tmp_path / "count").write_bytes(np.arange(4800, dtype="<i4").tobytes())
     # The first cue's timestamps say that it is 4 ms shorter than it is.
