@@ -259,6 +259,29 @@ TEST_F(OldKeys, ARecordedUpdateGivesARetiredKeyBackToNoBox) {
   EXPECT_EQ(box.key_store.ring(), file);
 }
 
+TEST_F(OldKeys, AStandbyThatIsNotBelievedDoesNotKeepAnOldStoreOnARetiredKey) {
+  constexpr Uid kStandby = 14;
+  host.key_store.replace(show_keys({"secret", "another"}));
+  CompiledShow show{.members = {{kMember, 0, Member::Role::grandmaster, "gm", {"gm"}},
+                                {kStandby, 1, Member::Role::controller, "standby"}}};
+  ControlTransport courier(kController, host);
+  KeyServer server(host.key_store, courier, now);
+  server.set_members(show, kController, false);
+  server.serve({1, 1});
+  const auto hear = [&](Uid from, ControlTransport::Signer signer, bool is_stale) {
+    StatusReport bulletin{.life = 1};
+    bulletin.keys = {2, 2, 2, 2};
+    ControlTransport::Delivery delivery;
+    delivery.from = from;
+    delivery.signer = signer;
+    delivery.message = bulletin;
+    return server.hear(Leg::red, delivery, is_stale, now);
+  };
+  ASSERT_EQ(hear(kMember, {holder_of("gm"), 2}, false), KeyServer::Standing::member);
+  ASSERT_EQ(hear(kStandby, {kControllers, 1}, true), KeyServer::Standing::retired);
+  EXPECT_EQ(server.wanted(now).value_or(KeyServer::Generations{}).in_use, 2);
+}
+
 TEST_F(OldKeys, AVersionThatWouldWrapIsNotBelieved) {
   controller.on_opened({});
   EXPECT_FALSE(is_believed(member, ~ShowVersion{1}));

@@ -189,7 +189,9 @@ void note_earlier(const ApplyFacts& facts, const Mirror& mirror, const Table& ou
     if (entry.op.has_patch() || entry.op.has_recall()) tags.insert(tag_of(entry.op.request()));
   }
   for (const proto::Cue* cue : outlook.cues()) {
-    if (cue->fired() == 0) tags.erase(tag_of(cue->request()));
+    // A receiver with no show time has not fired the cues that are due.
+    const bool is_due = facts.time && media::time_of({cue->at()}) <= *facts.time;
+    if (cue->fired() == 0 && !is_due) tags.erase(tag_of(cue->request()));
   }
   precedence.mutable_earlier()->Add(tags.begin(), tags.end());
   // If both copies of the table go back, its outputs have older tags than these.

@@ -83,7 +83,12 @@ KeyServer::Standing KeyServer::hear(Leg leg, const ControlTransport::Delivery& d
   } else if (bulletin && should_be_given_oldest(peer)) {
     update(delivery.from, peer, {peer.reported.oldest, oldest_accepted_});
   }
-  return peer.signer.generation < oldest_accepted_ ? Standing::retired : Standing::member;
+  if (peer.signer.generation >= oldest_accepted_) return Standing::member;
+  // An update must name the life in a device's status, which goes only to the controller that last asked for one.
+  const bool is_bulletin = delivery.message && std::holds_alternative<StatusReport>(*delivery.message);
+  if (serving_ && is_bulletin && peer.member.is_device && !peer.member.is_removed)
+    transport_.send(delivery.from, Poll{}, peer.signer, leg);
+  return Standing::retired;
 }
 
 /// A new key file has only the newest generations, and a box that is away may have none of those. The store and the
@@ -150,7 +155,8 @@ void KeyServer::run(LocalTime now) {
 
 std::optional<KeyServer::Generations> KeyServer::wanted(LocalTime now) const {
   const Keyring& ring = keys_.ring();
-  const Generation common = common_to_controllers(now);
+  // A standby that signs with a retired key is not believed, so it must not hold up the way out of that generation.
+  const Generation common = std::max(common_to_controllers(now), oldest_accepted_);
   const Generation next = common > in_use_ && ring.find(common) ? common : in_use_;
   const bool all_have_it = std::ranges::all_of(peers_, [&](const auto& each) {
     const Peer& peer = each.second;
