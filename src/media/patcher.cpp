@@ -100,11 +100,9 @@ void Patcher::stop(Playout& playout, SampleTime from) {
   const Alignment& alignment = playout.whole().stream.alignment();
   const SampleTime silent = playout.stop(from);
   for (Output& output : std::span(outputs_).subspan(route.output, route.channels)) {
-    if (playout.is_empty()) {  // the route before it may still be sounding
-      output.silent_from = std::max(output.silent_from, silent);
-      continue;
-    }
-    output.silent_from = silent;
+    // The route before it may sound for longer, and after a shutdown so may its other source.
+    output.silent_from = std::max(output.silent_from, silent);
+    if (playout.is_empty()) continue;
     output.place.reset();
     if (alignment.is_astray()) output.place.emplace(route.stream, alignment);
   }

@@ -275,6 +275,17 @@ TEST(Patching, AReceiverThatShutsDownReportsNoGapForThePacketThatIsOnItsWay) {
   EXPECT_THAT(bench.missed(), testing::IsEmpty());
 }
 
+TEST(Patching, AReceiverThatShutsDownHandsOverAnOutputOnlyOnceBothItsSourcesHavePlayedOut) {
+  ReceiverBench bench;
+  bench.route.backup = {{stream_of(1)}};
+  bench.receiver.patch({&bench.route, 1}, bench.cadence.stamp(bench.origin));
+  bench.arrive_on_both(0, 10);
+  bench.run_until(bench.sent(9) + 500us);
+  bench.receiver.leave_all();
+  ASSERT_EQ(bench.played(), range(0, 10));
+  EXPECT_EQ(bench.receiver.silent_from().at(0).n, bench.handed.back().fire.n + samples_in(1ms));
+}
+
 TEST(Patching, APacketFromASenderThatIsFarAheadDoesNotPutOffThePatch) {
   ReceiverBench bench;
   const std::vector<Route> routes{bench.route, {.stream = stream_of(1), .output = 8}};
