@@ -87,7 +87,10 @@ class StatusRecorder final : public platform::Reporter {
   void gap_noticed(const media::Stream& stream, const media::Gap& gap) override {
     witness_.write(evidence::Missed{numbered(stream, gap)});
   }
-  void gap(const media::Stream& stream, const media::Gap& gap) override { witness_.write(numbered(stream, gap)); }
+  void gap(const media::Stream& stream, const media::Gap& gap) override {
+    if (gap.cause == media::GapCause::waiting) described(stream);  // its route may never begin
+    witness_.write(numbered(stream, gap));
+  }
   void route_stats(const media::Stream& stream, const media::RouteStats& stats) override {
     witness_.write(numbered(stream, stats));
   }
