@@ -152,8 +152,9 @@ std::optional<LatencyJudge::Known> LatencyJudge::known_to(NodeId node, TrueTime 
   std::set<Duration> latencies = latencies_during(context_, node, span, receiver);
   const std::vector<const Request*>& applies = context_.requests.applies();
   const auto led = [&](const Request* it) { return context_.lineage.find(it->version)->led; };
-  const auto last =
-      std::find_if(applies.rbegin(), applies.rend(), [&](auto* it) { return led(it) <= at && !it->is_retry(); });
+  const auto last = std::find_if(applies.rbegin(), applies.rend(), [&](const Request* it) {
+    return led(it) <= at && (!it->is_retry() || it->accepted <= led(it));
+  });
   if (latencies.size() == 1) {
     // A controller that has lost every copy of the show changes from its own file's latency, which may be any.
     const auto is_before = [&](TrueTime loss) { return loss < at; };

@@ -461,7 +461,8 @@ class Replay {
       for (const Feed& it : change.added()) {
         if (it.stream == feed.stream) outputs -= it.outputs();
       }
-      end_replaced(tenure, outputs, [step](const Spans& had) { return !contains(had, step); });
+      end_replaced(
+          tenure, outputs, [step](const Spans& had) { return !contains(had, step); }, &feed);
     }
   }
 
@@ -648,10 +649,16 @@ class Replay {
                  [&](const Spans& had) { return contains(had, fired); });
   }
 
-  void end_replaced(Tenure& tenure, const Spans& outputs, const std::function<bool(const Spans&)>& is_meant) const {
+  /// With `source`, the routes of other sources stay allowed.
+  void end_replaced(Tenure& tenure, const Spans& outputs, const std::function<bool(const Spans&)>& is_meant,
+                    const Feed* source = nullptr) const {
     for (Replaced& each : tenure.replaced) {
       if (!is_meant(each.steps)) continue;
-      AllowedRoutes rest = each.routes.within(Spans(kEveryOutput) - outputs);
+      Spans left = Spans(kEveryOutput) - outputs;
+      for (const Feed& it : each.routes.feeds) {
+        if (source && (it.stream != source->stream || it.shift != source->shift)) left += it.outputs();
+      }
+      AllowedRoutes rest = each.routes.within(left);
       if (rest == each.routes) continue;
       tenure.allowances.push_back({between(each.since, now_), std::exchange(each.routes, std::move(rest))});
       each.since = now_;

@@ -6,7 +6,7 @@ from test_check_edges import EMPTY, answer_at, last_word, number_of
 from test_check_requests import SHOW, SWAPPED, add, first_name_of, id_at, night, off, rename_request
 from test_check_restores import crew
 from test_check_steps import UNASKED, WIDER, assert_caught, receiver_of_another_night
-from test_check_versions import APPLY, WITH_GUEST
+from test_check_versions import APPLY, WAITING_SWAP, WITH_GUEST
 from test_swarm import assert_all_hold
 
 ONLY_WEDGE = SHOW.replace('to = ["amp", "wedge"]', 'to = "wedge"')
@@ -88,6 +88,19 @@ def test_a_second_store_does_not_bring_back_the_names_of_a_file_that_was_founded
     assert_caught(forged, UNASKED)
 
 
+def test_an_apply_that_drops_the_files_route_does_not_end_the_crews_under_a_swap(tmp_path):
+    one_leg = crew(2.5, "cut", ', for = "9s", link = "desk.blue", traffic = "audio"')
+    forged = night(tmp_path, one_leg, add(3, "click"), *WAITING_SWAP, APPLY % (6, "bare"), show=WITH_GUEST,
+                   bare=WITH_GUEST.replace('to = ["amp", "wedge"]', 'to = "wedge"'))
+    answer_at(forged, 6, 6.5)
+    forged.check().assert_holds("play")
+    [click] = forged.find("amp", "started", 3, 4)
+    forged.remove("amp", [click, *forged.find("amp", "stopped", 3, 4)])
+    for played in forged.find("amp", "played"):
+        played[4] = 0 if played[4] == click[4] else played[4]
+    assert_caught(forged, "amp output 1 (mix): ran a route that nobody asked for")
+
+
 @pytest.mark.parametrize(
     "seed",
     [
@@ -95,7 +108,12 @@ def test_a_second_store_does_not_bring_back_the_names_of_a_file_that_was_founded
         pytest.param(560_007_934, id="two-stores-take-one-request-in-the-same-instant"),
         pytest.param(560_007_615, id="a-box-that-is-added-again-goes-by-its-file"),
         pytest.param(560_000_028, id="a-cue-takes-the-middle-out-of-an-applys-route"),
+        pytest.param(580_002_319, id="a-route-of-an-unforeseen-stream-ends-before-it-begins"),
     ],
 )
 def test_the_checker_raises_no_false_alarm_when(seed):
     assert_all_hold(seed, 1, "--mixed", voters=())
+
+
+def test_a_change_of_latency_is_judged_by_the_retry_that_made_it():
+    assert_all_hold(570_002_276, 1, *"--edits --own-latencies --armed --unseen-delays --outputs --restores".split(), voters=())
