@@ -34,6 +34,7 @@ Each is now in [the known issues](../docs/known-issues.md), with an expected fai
 |---|---|---|
 | WAV files out of step after a missed jump | Installed nodes, for a sender that was off, with no controller | Senders that tell each other their places |
 | `switching-off-leaves-tomorrow-on-the-spare-desk` | The sim | A way to tell a controller that never runs from one that is late, for which a failover must last |
+| A mute is lost with an old disk, or with every box's disk (KB16, KB3) | The sim | Neighbours that know a table's age; a first night that waits for a controller |
 | An unheard standby's work is undone | The model. It passes without the jump | An order for two stores' edits other than show time |
 | A successor forgets what was staged | Installed nodes | A copy outside the store |
 | `narrow-nmos-cues-still-refuse-a-patch` | Installed nodes | Activations that are rebuilt from their cues, which are a successor's only copy |
@@ -51,7 +52,10 @@ Each is now in [the known issues](../docs/known-issues.md), with an expected fai
 - **A box's key sets the time (KB61).** The sim's intruder signed with an amplifier's key, on a device's cable and a grandmaster's, with the grandmasters on and off. The rack that was watched never followed it.
   That intruder is not a whole clock, so this disproves nothing, and [security.md](../docs/security.md#not-defended) stands.
 - **Two builds in one plant.** Independent tests showed those issues, and they were not run again. The suite has no `f7a7247f`.
-- **Losses that depend on the host** stay listed as that.
+- **Native nodes at 100 ms.** The club played `changeover.toml` with seeds 1 to 3, while the host's load rose from 23 to 99 on 32 cores. The first night had 126 avoidable gaps, all reported, though no stall was over 63 ms.
+  They lay within 32 ms, and began with packets that a sender never captured. It is not traced further. The others stalled for longer than the latency, and show nothing.
+- **The deployed club's gaps** were not tried again.
+- **KB9, KB10, KB21, KB22, KB31, KB41, KB51, KB52, KB54, KB55, KB65, KB69, KB76, KB78, KB82, KB91, KB102 and KB105 to KB107** were not run here, and got no new test.
 
 ## Limits, and no bugs
 

@@ -3,6 +3,7 @@
 import json
 import uuid
 
+import pytest
 from namespaces import open_hall
 from product import as_file, rehearse
 from sound import RATE
@@ -65,9 +66,10 @@ def test_a_rack_on_an_old_disk_plays_no_route_that_was_removed(tmp_path):
 
 
 @is_open
-def test_a_rack_on_an_old_disk_keeps_an_outputs_mute(tmp_path):
-    run = night(tmp_path, SHOW, 8, '{ at = "3s", do = "set-outputs", node = "amp", muted = true }', NO_CONTROLLER,
-                RESTART.replace(" }", ', disk = "older" }'))
+@pytest.mark.parametrize("disks", ['"amp", disk = "older"', '["amp", "wedge", "desk", "gm"], disk = "empty"'], ids=["old", "all-empty"])
+def test_a_muted_output_stays_silent_with_no_controller_whatever_the_disks(tmp_path, disks):
+    run = night(tmp_path, SHOW, 10, '{ at = "3s", do = "set-outputs", node = "amp", muted = true }', NO_CONTROLLER,
+                RESTART.replace('"amp"', disks))
     run.assert_holds("ack")
     muted, since = (records(run, "amp", "level", from_s) for from_s in (3, 5.3))
     should(not played(run, 5.3) or muted[0][2:4] in (row[2:4] for row in since), since)
