@@ -12,6 +12,9 @@ namespace corvane::checker {
 
 namespace {
 
+/// How old a grandmaster's pulse may be for a lock to rest on it, if a neighbour has kept it meanwhile.
+constexpr Duration kKeptPulse = 750ms;
+
 /// From power-up, and from each loss of its disk, until it comes within reach of a controller.
 Spans times_untold(const CheckContext& context, NodeId node) {
   if (controllers_of(context.show).empty()) return {};
@@ -54,6 +57,7 @@ void StatusJudge::judge(const Moment& moment) {
     handed_over_by_ = moment.from + kElectionLimit;
   }
 
+  note_pulses(moment);
   std::set<timing::ClockIdentity> followed;
   bool all_locked = true;
   bool all_settled = true;
@@ -152,10 +156,22 @@ std::vector<bool> StatusJudge::parts_that_know_the_voters(const Moment& moment, 
   return knowing;
 }
 
+// A clock keeps its leader's last pulse, and passes it on over a path that has only since come back.
+void StatusJudge::note_pulses(const Moment& moment) {
+  const Parts& parts = moment.reach.usable();
+  std::vector<TrueTime> latest(parts.size());
+  for (NodeId node = 0; node < parts.size(); ++node) {
+    if (!moment.reach.has_power(node)) continue;
+    const TrueTime own = moment.reach.may_hear_grandmaster(node) ? moment.until : devices_[node].latest_pulse;
+    latest[parts[node]] = std::max(latest[parts[node]], own);
+  }
+  for (NodeId node = 0; node < parts.size(); ++node) devices_[node].latest_pulse = latest[parts[node]];
+}
+
 void StatusJudge::judge_admission(const Moment& moment, NodeId node) {
   Device& device = devices_[node];
   if (moment.reach.may_hear_grandmaster(node)) device.had_source = moment.until;
-  const TrueTime due = device.had_source + kAdmissionLimit;
+  const TrueTime due = std::max(device.had_source + kAdmissionLimit, device.latest_pulse + kKeptPulse);
   Finding& finding = context_.report[Promise::status];
   finding.exercised |= moment.until > due && moment.claims[node].speaks;
   if (device.boasting(moment.until > due && moment.claims[node].locked())) {

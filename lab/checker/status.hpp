@@ -26,6 +26,7 @@ class StatusJudge {
   struct Device {
     TrueTime unsound;  ///< when it last had no sound path, which a leader beyond a faulty link can make so
     TrueTime had_source;
+    TrueTime latest_pulse;  ///< when a grandmaster sent the latest pulse that may have come, directly or not
     TrueTime locked_or_unable;
     TrueTime had_no_time;
     TrueTime unserved;  ///< when it last had no sound path to a grandmaster, with or without a quorum
@@ -43,6 +44,7 @@ class StatusJudge {
   std::vector<bool> parts_that_must_lock(const Moment& moment, const Parts& parts, std::vector<bool> with_quorum) const;
   std::vector<bool> parts_that_know_the_voters(const Moment& moment, const Parts& parts) const;
   bool every_device_can_pledge(const Moment& moment, const std::vector<bool>& must_lock) const;
+  void note_pulses(const Moment& moment);
   void judge_admission(const Moment& moment, NodeId node);
   void judge_lock(const Moment& moment, NodeId node, TrueTime due);
   TrueTime judge_start(const Moment& moment, NodeId node, bool served);

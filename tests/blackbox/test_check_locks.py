@@ -6,6 +6,11 @@ from test_limits import PLAIN, night
 
 WITH_CONTROLLER = PLAIN + 'controller = [{ name = "control", switch = "core" }]'
 FIVE_VOTERS = PLAIN.replace('"gm"', '["gm", "gm-{2..5}"]').replace('"amplifier",', '"amplifier", voter = false,')
+WITH_A_TRUNK = """name = "Trunk"
+switch = [{ name = "core" }, { name = "edge", uplink = "core" }]
+grandmaster = [{ name = "gm", switch = "core" }]
+device = [{ name = ["near", "amp"], kind = "amplifier", switch = ["core", "edge"] }]
+"""
 EVEN_DELAY = '{ at = "5s", do = "delay", by = "2us", %s }'
 ON_AMP = EVEN_DELAY % 'node = "amp"'
 
@@ -62,3 +67,24 @@ def test_a_missing_controller_excuses_no_lock(tmp_path, events, at):
 def test_a_declaration_still_counts_after(tmp_path, events):
     declared = ['{ at = "0s", do = "power-off", node = "gm-?" }', '{ at = "2s", do = "declare-off", node = "gm" }']
     assert_lock_is_owed(tmp_path, FIVE_VOTERS, declared + events, "amp", 20)
+
+
+def trunk_returns_at(seconds):
+    """A long cut ends just after the only grandmaster has frozen."""
+    return [f'{{ at = "3s", for = "{seconds - 3:.2f}s", do = "cut", link = "edge-*.up" }}', '{ at = "6s", do = "freeze", node = "gm" }']
+
+
+@pytest.mark.parametrize("events, start, end, is_blamed", [
+    pytest.param(trunk_returns_at(6.01), 6.2, 6.74, False, id="within its warrant"),
+    pytest.param(trunk_returns_at(6.01), 6.76, 6.8, True, id="beyond its warrant"),
+    pytest.param(trunk_returns_at(6.3), 6.25, 6.29, True, id="before the trunk is back"),
+    pytest.param(['{ at = "3s", do = "cut", link = "edge-*.up", direction = "down" }'], 6, 6.1, True, id="beyond a cut one way"),
+])
+def test_a_lock_may_rest_briefly_on_a_pulse_that_a_switch_has_kept(tmp_path, events, start, end, is_blamed):
+    run = night(tmp_path, WITH_A_TRUNK, 10, *events)
+    run.assert_holds("status")
+    forged = Forgery(run, tmp_path)
+    forged.add("amp", round(start * 1e9), "status", "locked", "in-step", 400, forged.identity("gm"), 0, 3)
+    forged.add("amp", round(end * 1e9), "status", "unlocked", "no-source", 20_000, 0, "-", 0)
+    checked = forged.check()
+    assert (checked.code, "amp: said locked" in checked.stdout) == (int(is_blamed), is_blamed), checked.stdout
