@@ -20,4 +20,4 @@ Those all broke `align`, by 21 to 60 µs at first, and seven are the same nights
 **Test.** `ATakeoverOnASegment.CostsNoLockSinceTheBackupHasBeenMeasured`.
 
 **What it broke.** An independent test found that a backup whose stamps were bad until a second before now takes 2.01 to 2.07 s to take over: 6 seeds of 30, against none before.
-Probably its followers' links stay noisy, where they used to start afresh. The fix is kept, as the old bug cost the lock at every such takeover. `recovered-backup-takes-over-late` shows it.
+Probably its followers' links stay noisy, where they used to start afresh. The fix is kept, as the old bug cost the lock at every such takeover. [That is mended](bug-recovered-backup-took-over-late.md).

@@ -24,6 +24,9 @@ constexpr std::uint16_t kVariance = 0x6000;
 constexpr Duration kTakeoverDelay = 2 * kInterval;
 constexpr Duration kLongestTakeoverDelay = 8 * kInterval;
 
+/// Behind transparent switches only a device can act, and it begins after 1 s. The election must still end within 2 s.
+constexpr Duration kLongestTakeoverDelayOnASegment = 6 * kInterval;
+
 /// When a leader's cables go dark, every path to it is withdrawn within milliseconds. A grandmaster that has had no
 /// path for this long does not wait for the leader's timeout as well.
 constexpr Duration kNoPath = 60ms;
@@ -204,7 +207,10 @@ bool Election::has_listened_for_others(LocalTime now) const { return policy_->ha
 
 /// A successor's rate must be good too, as the whole plant will take that on.
 Duration Election::takeover_delay() const {
-  if (estimate_->uncertainty.distance(1s) > kLockedNs / 2) return kLongestTakeoverDelay;
+  if (estimate_->uncertainty.distance(1s) > kLockedNs / 2) {
+    const bool is_on_a_segment = source_ && settings_.ports[source_->neighbour->port()].switches_between > 0;
+    return is_on_a_segment ? kLongestTakeoverDelayOnASegment : kLongestTakeoverDelay;
+  }
   return claim_.cost < kTroubleCost ? kTakeoverDelay : 2 * kTakeoverDelay;
 }
 

@@ -51,6 +51,19 @@ TEST(ATakeoverOnASegment, CostsNoLockSinceTheBackupHasBeenMeasured) {
   }
 }
 
+TEST(ATakeoverOnASegment, IsInTimeThoughTheBackupsStampsHaveOnlyJustRecovered) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    worlds::RunOptions options;
+    options.seed = seed;
+    const Rehearsal run(plant(), R"(
+      duration = "13s"
+      event = [{ at = "5s", for = "4s", do = "bad-stamps", node = "gm2", by = "10us" },
+               { at = "10s", do = "power-off", node = "gm1" }])",
+                        options);
+    EXPECT_LT(run.report().clocks.election, 2s) << seed;
+  }
+}
+
 TEST(AWitness, ThatRelaysBeyondALongerTrunkStillGivesTheBackupItsQuorum) {
   const Rehearsal run = failover_after_a_longer_trunk();
   EXPECT_TRUE(stayed(run, "amp-1", LockState::locked, 20s, 24s));
