@@ -209,7 +209,8 @@ bool Election::has_listened_for_others(LocalTime now) const { return policy_->ha
 Duration Election::takeover_delay() const {
   if (estimate_->uncertainty.distance(1s) > kLockedNs / 2) {
     const bool is_on_a_segment = source_ && settings_.ports[source_->neighbour->port()].switches_between > 0;
-    return is_on_a_segment ? kLongestTakeoverDelayOnASegment : kLongestTakeoverDelay;
+    const bool is_late = is_on_a_segment && is_a_device(claim_.reign.leader.identity);
+    return is_late ? kLongestTakeoverDelayOnASegment : kLongestTakeoverDelay;
   }
   return claim_.cost < kTroubleCost ? kTakeoverDelay : 2 * kTakeoverDelay;
 }

@@ -18,6 +18,7 @@ namespace corvane::timing {
 
 /// The top bits of our clocks' identities give their roles.
 constexpr bool have_one_role(ClockIdentity one, ClockIdentity other) { return one >> 48 == other >> 48; }
+constexpr bool is_a_device(ClockIdentity clock) { return clock >> 48 == 0x02'03; }
 
 /// What a message or a stamp changed.
 struct News {
