@@ -121,6 +121,7 @@ ShowThenPatch steps_of(Planned planned) {
   ShowThenPatch steps{std::move(planned.request), std::move(plan.edit), 0,
                       planned.plan ? "" : planned.plan.error().message,
                       is_stale ? "the plant has changed since the preview; preview the file again" : ""};
+  steps.falls = std::move(plan.falls);
   if (steps.edit) steps.encoded = patch_files::encoded(steps.request);
   return steps;
 }

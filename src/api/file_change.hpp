@@ -51,6 +51,7 @@ struct FilePlan {
   control::Patch patch;
   std::vector<show::Difference> changes;  ///< complete only for a preview
   std::vector<std::string> notes{};
+  std::vector<control::OutputEdit> falls{};  ///< see ShowThenPatch
 };
 
 /// A file that has been read, and not yet compared with the plant.

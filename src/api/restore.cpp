@@ -32,10 +32,12 @@ Result<FilePlan> plan_restore(const Backup& backup, const LivePlant& plant, bool
         return fail("scene \"{}\" is armed by request {}: withdraw that first, or wait until it has switched", it.name,
                     plant.armed_scenes.at(it.name));
     }
+    std::vector<control::OutputEdit> falls = falls_before_edit(plant.tables, backup.tables, restore);
     FilePlan plan{std::move(restore.edit),
                   std::move(restore.patch),
                   std::move(restore.changes_of_show),
-                  {fmt::format("It was made at {:.40}.", backup.made)}};
+                  {fmt::format("It was made at {:.40}.", backup.made)},
+                  std::move(falls)};
     std::ranges::move(of_tables, std::back_inserter(plan.changes));
     std::ranges::move(restore.notes, std::back_inserter(plan.notes));
     for (const std::string& name : backup.unheard)

@@ -88,4 +88,38 @@ Snapshot renamed(Snapshot live, const Restore& restore) {
   return live;
 }
 
+std::vector<control::OutputEdit> falls_before_edit(const Snapshot& live, const Snapshot& saved,
+                                                   const Restore& restore) {
+  using control::Setting;
+  std::set<std::string> changed;
+  for (const show::Difference& it : restore.changes_of_show) {
+    if (it.change == show::Change::change && it.kind == "stream") changed.insert(it.name);
+  }
+  if (changed.empty()) return {};
+  Snapshot present{{}, live.routes, {}};
+  std::ranges::copy(live.outgoing, std::back_inserter(present.routes));
+  const Snapshot next = renamed(present, restore);
+  std::map<OutputName, std::string> saved_receivers;
+  for (std::size_t each = 0; each < next.routes.size(); ++each) {
+    const control::Edit& route = next.routes[each];
+    if (!changed.contains(route.stream) || !saved.outputs.contains(route.receiver)) continue;
+    for (int channel = 0; channel < route.channels; ++channel)
+      saved_receivers[{present.routes[each].receiver, route.output + channel}] = route.receiver;
+  }
+  std::vector<control::OutputEdit> falls;
+  for (const auto& [name, saved_receiver] : saved_receivers) {
+    const auto& [receiver, output] = name;
+    const auto own = live.outputs.find(receiver);
+    const std::vector<control::ListedOutput>& wanted = saved.outputs.at(saved_receiver);
+    if (own == live.outputs.end() || output >= std::min(own->second.size(), wanted.size())) continue;
+    const control::OutputSettings& from = own->second[output].settings;
+    const control::OutputSettings& to = wanted[output].settings;
+    if (to[Setting::mute] > from[Setting::mute]) falls.push_back({receiver, output, 1, Setting::mute, 1});
+    // A lock would refuse the whole request.
+    if (to[Setting::gain] < from[Setting::gain] && from[Setting::lock] == 0)
+      falls.push_back({receiver, output, 1, Setting::gain, to[Setting::gain]});
+  }
+  return falls;
+}
+
 }  // namespace corvane::patch_files

@@ -23,4 +23,7 @@ Result<std::string> write_and_read_back(const Backup& backup, const show::Show& 
 /// The live tables under the names that `restore` gives their receivers and streams back.
 Snapshot renamed(Snapshot live, const Restore& restore);
 
+/// The `saved` mutes and lower gains of the outputs whose stream the edit changes, under the receivers' present names.
+std::vector<control::OutputEdit> falls_before_edit(const Snapshot& live, const Snapshot& saved, const Restore& restore);
+
 }  // namespace corvane::patch_files

@@ -59,10 +59,21 @@ class Steps {
       return known;
     if (!is_current_ && (!edit_ || !mistake.empty()))
       return told(Outcome::unavailable, "the show is changing; send it again");
-    if (!edit_ && asked_.edit && mistake.empty()) edit_ = send(edit_id_, *asked_.edit, asked_.request.ticket);
+    if (!edit_ && asked_.edit && mistake.empty()) send_edit();
     if (edit_ && edit_->outcome == Outcome::refused) return refuse(edit_->reason);
     if (edit_ && !is_in_force(*edit_)) return held();
     return mistake.empty() ? send(Hold::none) : refuse(mistake);
+  }
+
+  /// Levels fall once the edit can no longer be refused, and before its keepers have committed it.
+  void send_edit() {
+    edit_ = send(edit_id_, asked_.edit.value(), asked_.request.ticket);
+    if (asked_.falls.empty() || edit_->outcome != Outcome::pending || edit_->receivers.empty()) return;
+    desk_.submit({.id = edit_id_ + "-levels",
+                  .who = asked_.request.who,
+                  .action = control::Patch{.purpose = patch_.purpose + ": its lower levels", .settings = asked_.falls},
+                  .emergency = asked_.request.emergency,
+                  .ticket = asked_.request.ticket});
   }
 
   /// As an apply with a mistake, whose refusal the keepers save.

@@ -16,6 +16,7 @@ struct ShowThenPatch {
   std::string why_not_to_begin{};          ///< likewise, but only until the edit has been taken
   std::uint64_t edit_order = 0;            ///< set by submit(): the edit's place in the log, once it has been taken
   std::string encoded{};                   ///< `request`, if it has been encoded ahead to spare the controller's thread
+  std::vector<control::OutputEdit> falls{};  ///< levels of the patch that the edit's sound must not come before
 };
 
 /// On the controller's thread. Until the edit is in force the reply is `unavailable`, with a reason that begins with

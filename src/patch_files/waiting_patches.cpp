@@ -113,7 +113,8 @@ std::optional<Duration> WaitingPatches::go_on(ControllerApi& desk, const std::st
   const Names receivers = later.empty() ? Names{} : receivers_of(steps);
   const bool restores = std::get<control::Patch>(steps.request.action).restores;
   for (const control::LogEntry& entry : later) {
-    waiting.is_overtaken |= entry.id != steps.request.id && may_have_changed(desk, entry, receivers, restores);
+    const bool is_its_own = entry.id == steps.request.id || entry.id.starts_with(edit->id);
+    waiting.is_overtaken |= !is_its_own && may_have_changed(desk, entry, receivers, restores);
     waiting.read_to = entry.order;
   }
   if (later.size() == kEntriesAtOnce || !is_in_force(*edit)) return kBetweenTries;

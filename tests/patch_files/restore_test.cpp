@@ -13,6 +13,7 @@ namespace {
 
 using control::Outcome;
 using control::Patch;
+using control::Setting;
 using control::Verb;
 using testing::ElementsAre;
 using testing::HasSubstr;
@@ -32,6 +33,9 @@ show::Show restored(const Backup& backup, const show::Show& running, const Heard
 
 show::Node& amp_of(show::Show& show) { return show.nodes[find_node(show, "amp").value()]; }
 std::string box_of_amp(show::Show show) { return amp_of(show).box; }
+
+/// A test of an open bug must not fail in the usual way for any other reason.
+void must_take(const control::Reply& reply) { CORVANE_ASSERT(testing::Matches(IsAcknowledged())(reply)); }
 
 Backup as_the_first_builds_wrote(Backup backup) {
   backup.as_written.reset();
@@ -294,6 +298,78 @@ TEST(ARestore, ThatIsAbandonedLeavesLaterWorkAtARackThatItRenames) {
   EXPECT_EQ(plant.desk().reply(steps->request.id).value().outcome, Outcome::superseded);
   EXPECT_NE(plant.back_up().tables.outputs.at("amp")[0].settings.values,
             backup.tables.outputs.at("amp")[0].settings.values);
+}
+
+TEST(ARestore, DISABLED_PlaysALaterStreamUntilItsRoutesSwitch) {
+  RunningPlant plant(parsed(kGig));
+  const Backup backup = plant.back_up();
+  const std::string later =
+      std::string(kGig).insert(kGig.find(R"({ name = "mics")"), "{ name = 'dj', from = 'desk' }, ");
+  must_take(plant.apply(parsed(later)));
+  must_take(plant.ask(Patch{{{Verb::add, "amp", 0, "dj"}}}));
+  bool was_silent = false;
+  plant.model.on_tick = [&] { was_silent |= plant.model.node(0).playing().empty(); };
+  must_take(plant.restore(backup));
+  EXPECT_FALSE(was_silent);
+}
+
+/// Since the backup, `mix` has been given another file, the rack another name, and its four outputs other levels.
+class LoudBackup : public testing::Test {
+ protected:
+  using Levels = std::vector<std::pair<int, int>>;  ///< mute and gain
+
+  LoudBackup() {
+    must_take(plant.ask(Patch{.edits = {{Verb::add, "amp", 2, "mics"}},
+                              .settings = {{"amp", 0, 1, Setting::mute, 1}, {"amp", 1, 2, Setting::gain, -6000}}}));
+    backup = plant.back_up();
+    show::Show later = parsed(std::string(kGig).insert(kGig.find("mix.wav"), "soft-"));
+    amp_of(later).was = "amp";
+    amp_of(later).name = "left";
+    must_take(plant.apply(later));
+    must_take(plant.ask(Patch{.settings = {{"left", 0, 4, Setting::gain, -100},
+                                           {"left", 0, 1, Setting::mute, 0},
+                                           {"left", 3, 1, Setting::mute, 1}}}));
+  }
+
+  Levels levels() {
+    const Snapshot tables = snapshot_of(plant.desk().devices());
+    Levels all;
+    for (const control::ListedOutput& output : tables.outputs.begin()->second)
+      all.emplace_back(output.settings[Setting::mute], output.settings[Setting::gain]);
+    return all;
+  }
+
+  RunningPlant plant{parsed(kGig)};
+  Backup backup;
+};
+
+TEST_F(LoudBackup, LowersAChangedStreamsOutputsBeforeTheShowGoesBackAndEndsWithoutItsClient) {
+  WaitingPatches waiting;
+  const auto steps = std::make_shared<ShowThenPatch>(plant.steps_to_restore(backup));
+  waiting.submit(plant.desk(), steps);
+  ASSERT_EQ(plant.desk().show()->version, steps->base);
+  EXPECT_EQ(levels(), (Levels{{1, -100}, {0, -6000}, {0, -100}, {1, -100}}));
+  for (int tries = 0; tries < 500 && waiting.go_on(plant.desk()); ++tries) plant.model.run_for(50ms);
+  plant.model.run_for(1s);
+  EXPECT_THAT(plant.desk().reply(steps->request.id).value(), IsAcknowledged());
+  EXPECT_EQ(levels(), (Levels{{1, 0}, {0, -6000}, {0, -6000}, {0, 0}}));
+}
+
+TEST_F(LoudBackup, LowersNothingIfItsEditIsRefused) {
+  const Levels before = levels();
+  ShowThenPatch steps = plant.steps_to_restore(backup);
+  steps.edit.value().mistake = "it does not fit";
+  EXPECT_EQ(plant.until_final([&] { return submit(plant.desk(), steps); }).outcome, Outcome::refused);
+  EXPECT_EQ(levels(), before);
+}
+
+TEST_F(LoudBackup, DISABLED_LowersALockedGainBeforeTheShowGoesBack) {
+  must_take(plant.ask(Patch{.settings = {{"left", 1, 1, Setting::lock, 1}}}));
+  ShowThenPatch steps = plant.steps_to_restore(backup);
+  bool was_loud = false;
+  plant.model.on_tick = [&] { was_loud |= plant.desk().show()->version != steps.base && levels()[1].second != -6000; };
+  must_take(plant.until_final([&] { return submit(plant.desk(), steps); }));
+  EXPECT_FALSE(was_loud);
 }
 
 TEST(ASheet, ForAPlantThatIsOffIsQueuedWithItsLabels) {

@@ -52,7 +52,11 @@ class RunningPlant {
   ShowThenPatch steps_to_restore(const Backup& backup) {
     Restore restore = sound(restore_of(backup, show(), boxes_heard_by(desk())));
     restore.patch.purpose = "restore";
-    return {{next_id(), "crew", std::move(restore.patch)}, std::move(restore.edit), desk().show()->version};
+    auto falls = falls_before_edit(snapshot_of(desk().devices()), backup.tables, restore);
+    return {.request = {next_id(), "crew", std::move(restore.patch)},
+            .edit = std::move(restore.edit),
+            .base = desk().show()->version,
+            .falls = std::move(falls)};
   }
 
   control::Reply restore(const Backup& backup) {
