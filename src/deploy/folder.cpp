@@ -175,7 +175,8 @@ Json index_of(const show::Show& original, const std::vector<Names>& former_names
     }
     machines.push_back({{"name", machine.name}, {"host", machine.host}, {"nodes", nodes}});
   }
-  return {{"controllers", deployment.controller_urls()}, {"machines", machines}};
+  return {
+      {"controllers", deployment.controller_urls()}, {"etcd", deployment.etcd_members() > 0}, {"machines", machines}};
 }
 
 Result<> keep_secrets(const fs::path& out, Deployment& deployment) {
@@ -265,7 +266,8 @@ Result<Deployment> write_all(const show::Show& show, const show::Machines& machi
   if (!check_names(earlier->installed, machines)) return damaged_index(out);
   const Result<Placement> placement = place(show, machines, earlier->homes);
   if (!placement) return tl::unexpected(placement.error());
-  Deployment deployment{std::move(earlier->installed), *show_file, machines, *placement};
+  const bool had_etcd = index->value("etcd", index->value("controllers", Names{}).size() > 1);
+  Deployment deployment{std::move(earlier->installed), *show_file, machines, *placement, had_etcd};
   if (deployment.controller_urls().empty())
     return fail("{} has no controller to give its nodes their settings", show.name);
   if (deployment.etcd_members() > machines.list.size()) {

@@ -121,7 +121,7 @@ std::vector<std::string> Deployment::controller_urls() const {
   return urls;
 }
 
-std::size_t Deployment::etcd_members() const { return controller_urls().size() > 1 ? 3 : 0; }
+std::size_t Deployment::etcd_members() const { return had_etcd || controller_urls().size() > 1 ? 3 : 0; }
 
 Files files_of(const Deployment& deployment, show::MachineId machine, const KeyPair& earlier) {
   const show::Machine& self = deployment.machines.list[machine];

@@ -16,13 +16,14 @@ struct Deployment {
   std::string show_file;  ///< the text for the controllers
   show::Machines machines;
   Placement placement;
+  bool had_etcd = false;  ///< the last deployment had, so the store is there
   control::Keyring keys;
   std::string tokens;  ///< the text of the API's token file
   KeyPair authority;
 
   /// Where the crew reaches each controller.
   std::vector<std::string> controller_urls() const;
-  /// Several controllers share etcd, which runs on this many of the first machines.
+  /// Several controllers share etcd, which runs on this many of the first machines. The last one left keeps it.
   std::size_t etcd_members() const;
 };
 

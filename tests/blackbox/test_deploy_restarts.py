@@ -108,6 +108,20 @@ def test_the_log_and_a_pending_mute_outlast_the_adding_of_a_second_controller(tm
         CONTENT.wait_for(lambda: all(it["muted"] for it in json.loads(await_success(d, "output", "list", "amp-2", "--json"))["outputs"]), 30)
 
 
+def test_the_log_outlasts_the_removal_of_the_second_controller(servers, tmp_path):
+    a, b, _, d = servers
+    await_success(d, "output", "mute", "amp-2", "--id", "shared")
+    alone = as_file(SHOW.replace("control-{1..2}", "control-1"), tmp_path / "show.toml")
+    for _ in range(2):
+        b.nodes = deployed(tmp_path, alone, MACHINES.replace(', holds = ["control-2"]', ""))["machines"][1]["nodes"]
+    for server in servers:
+        server.power_off()
+    for server in servers:
+        server.install()
+    assert "shared" in logged(d)
+    assert not (tmp_path / a.nodes[0]["name"] / "store.db").exists()
+
+
 def test_a_standby_keeps_its_name_though_it_began_before_the_show_had_it(tmp_path):
     write_noise(tmp_path / "music.wav")
     show = as_file(SHOW, tmp_path / "show.toml")
