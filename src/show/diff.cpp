@@ -107,7 +107,8 @@ class Comparison {
     compare_survivor("show", current_.name, next_.name);
     compare(current_.nodes, next_.nodes);
     for (LinkId link = 0; link < current_.links.size(); ++link) {
-      if (!next_.links[link].removed) compare_survivor("link", next_.links[link].name, next_.links[link].name);
+      if (!current_.links[link].removed && !next_.links[link].removed)
+        compare_survivor("link", next_.links[link].name, next_.links[link].name);
     }
     compare(current_.streams, next_.streams);
     compare_card_inputs();
@@ -122,7 +123,7 @@ class Comparison {
   void compare(const std::vector<Thing>& before, const std::vector<Thing>& after) {
     for (std::size_t each = 0; each < after.size(); ++each) {
       const Thing& thing = after[each];
-      if (each >= before.size()) {
+      if (each >= before.size() || (before[each].removed && !thing.removed)) {
         found_.push_back({Change::add, kind_of(thing), thing.name, in_words(next_, thing)});
       } else if (!thing.removed) {
         compare_survivor(kind_of(thing), before[each].name, thing.name, warning(before[each], thing));

@@ -72,6 +72,11 @@ Positions match(const std::vector<Thing>& current, const std::vector<Thing>& fil
     for (const auto& [name, position] : unclaimed) {
       if (!current[position].was.empty()) by_uid[current[position].uid] = position;
     }
+    // A controller speaks under the uid of its own file, so one that is put back must be the same node again.
+    for (std::uint32_t position = 0; position < current.size(); ++position) {
+      const Node& node = current[position];
+      if (node.removed && node.role == Role::controller) by_uid[node.uid] = position;
+    }
     for (std::size_t each = 0; each < file.size(); ++each) {
       const auto found = by_uid.find(file[each].uid);
       if (positions[each] == kUnmatched && found != by_uid.end() && can_become(current[found->second], file[each]))
@@ -451,7 +456,21 @@ void keep_kind_of_run(const Show& current, Show& next) {
   next.has_kernel_stamps = current.has_kernel_stamps;
 }
 
-/// For a file that no apply would take. Only the boxes' places and the crew's labels are carried over, as by an apply.
+/// `matched` is what an apply would make of `next`, which lists its streams in another order.
+void copy_card_inputs(const Show& matched, const Positions& nodes, const Positions& streams, Show& next) {
+  const std::vector<CardInputs> used = card_inputs_of(matched);
+  for (std::size_t each = 0; each < streams.size(); ++each) {
+    const Stream& same = matched.streams[streams[each]];
+    const auto card = std::ranges::find(nodes, same.card_owner.value_or(same.sender));
+    if (card == nodes.end()) continue;
+    if (same.card_owner) next.streams[each].card_owner = static_cast<NodeId>(card - nodes.begin());
+    next.streams[each].card_inputs = same.card_inputs.empty() ? used[streams[each]] : same.card_inputs;
+  }
+  keep_card_inputs(Show(next), next);  // lists none that are in order
+}
+
+/// For a file that no apply would take. Only the devices' uids, the boxes' places, the card inputs and the crew's
+/// labels are carried over, as by an apply.
 Result<Show> begin_from(const Show& current, const Show& file, std::uint32_t birth) {
   const Positions nodes = match(current.nodes, file.nodes);
   const Positions streams = match(current.streams, file.streams);
@@ -461,6 +480,7 @@ Result<Show> begin_from(const Show& current, const Show& file, std::uint32_t bir
   revise_nodes(file, nodes, birth, matched.nodes);
   keep_box_names(current, matched);
   revise_streams(file, streams, nodes, birth, matched.streams);
+  keep_card_inputs(current, matched);
 
   Show next = file;
   keep_kind_of_run(current, next);
@@ -471,7 +491,13 @@ Result<Show> begin_from(const Show& current, const Show& file, std::uint32_t bir
     node.box_names = same.box_names;
     node.earlier_names = same.earlier_names;
     node.labels = same.labels;
+    // A rack's table, which has its mutes and gains, goes by its uid. A node that loses its own gets another later.
+    if (node.role != Role::device || nodes[each] >= current.nodes.size() || node.uid == same.uid) continue;
+    if (const auto other = std::ranges::find(next.nodes, same.uid, &Node::uid); other != next.nodes.end())
+      other->uid = 0;
+    node.uid = same.uid;
   }
+  if (check_card_inputs(matched)) copy_card_inputs(matched, nodes, streams, next);
   for (std::size_t each = 0; each < streams.size(); ++each)
     next.streams[each].labels = matched.streams[streams[each]].labels;
   return check_box_names(current, matched).map([&] { return std::move(next); });

@@ -10,6 +10,7 @@ namespace corvane::show {
 /// `was`, and then by name. Each keeps its position, uid, groups, switch port and vote. New things are appended, and
 /// those that the file lacks stay in place, marked `removed`. Fails if the file is of another show, or edits a key that
 /// no apply changes. New things have that `birth`, unless the file gives an unused `id`.
+/// Only a controller can come back to the position that it was removed from.
 Result<Show> revise(const Show& current, const Show& file, std::uint32_t birth = 1);
 
 /// Whether an edit can make the one into the other.

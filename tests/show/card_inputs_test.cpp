@@ -123,5 +123,14 @@ TEST(CardInputs, AFileThatOnlyListsItsStreamsInAnotherOrderSharesNoSsrc) {
   EXPECT_NE(reordered.streams[0].media.ssrc_salt, file_of({{"drums", 2}, {"vocal"}})->streams[1].media.ssrc_salt);
 }
 
+TEST(CardInputs, AResetWithOtherGroupsMovesNone) {
+  const Show running = applied(file_of({{"drums", 2}, {"bass"}, {"vocal"}}).value(), {{"vocal"}, {"bass"}});
+  Show file = file_of({{"vocal"}, {"keys"}, {"bass"}}).value();
+  file.groups = {wire::Ipv4::of(239, 69, 0, 0), wire::Ipv4::of(239, 70, 0, 0)};
+  EXPECT_THAT(wiring(reset(running, file, 77).value()), UnorderedElementsAre("keys 1", "bass 3", "vocal 4"));
+  const Show in_order = file_of({{"bass"}, {"keys"}, {"vocal"}}).value();
+  EXPECT_THAT(wiring(reset(in_order, file, 77).value()), UnorderedElementsAre("bass 1", "keys 2", "vocal 3"));
+}
+
 }  // namespace
 }  // namespace corvane::show

@@ -6,6 +6,7 @@
 #include "media/packetiser.hpp"
 #include "show/box_names.hpp"
 #include "show/boxes.hpp"
+#include "show/diff.hpp"
 #include "show/document.hpp"
 #include "show/export.hpp"
 #include "show/labels.hpp"
@@ -118,6 +119,46 @@ TEST(BoxNames, AResetWithOtherGroupsKeepsTheSpareAndTheLabelsOfARenamedNode) {
   const Show& next = *made;
   EXPECT_EQ(filled_by(next, "sp"), "b");
   EXPECT_EQ(label_at(next.nodes[find_node(next, "b").value()].labels, 0), "Left");
+}
+
+Uid uid_filled_by(const Show& show, std::string_view box) {
+  return show.nodes[find_node(show, filled_by(show, box)).value()].uid;
+}
+
+// A rack's table, and so its mutes and gains, go by its uid.
+TEST(Ids, AResetWithOtherGroupsKeepsTheUidOfARackThatWasPutBack) {
+  const Show file = file_with({"name = 'a'"});
+  const Show running = revise(revise(file, file_with({})).value(), file).value();
+  const Show dante = file_with({"name = 'a'"}, kTwoStreams, kOtherGroups);
+  const Show next = reset(running, dante, 77).value();
+  EXPECT_EQ(uid_filled_by(next, "a"), uid_filled_by(running, "a"));
+  EXPECT_THAT(differences(next, revise(next, dante).value()), testing::IsEmpty());
+}
+
+TEST(Ids, AResetKeepsTheUidsOfRacksThatSwappedNames) {
+  const Show file = file_with({"name = 'a'", "name = 'b'"});
+  const Show running = revise(file, file_with({"name = 'b', was = 'a'", "name = 'a', was = 'b'"})).value();
+  const Show next = reset(running, file, 77).value();
+  for (const char* box : {"a", "b"}) EXPECT_EQ(uid_filled_by(next, box), uid_filled_by(running, box));
+}
+
+TEST(Ids, AResetGivesNoNewRackTheUidOfOneThatHadItsName) {
+  const Show running = revise(file_with({"name = 'a'"}), file_with({"name = 'b', was = 'a'"})).value();
+  const Show file = file_with({"name = 'a', box = 'new'", "name = 'b'"}, kTwoStreams, kOtherGroups);
+  const Show next = reset(running, file, 77).value();
+  EXPECT_EQ(uid_filled_by(next, "a"), uid_filled_by(running, "a"));
+  EXPECT_NE(uid_filled_by(next, "new"), uid_filled_by(running, "a"));
+}
+
+TEST(Ids, AControllerThatIsPutBackHasTheUidOfItsFile) {
+  const Show one = file_with({});
+  const Show two =
+      parse_show(to_toml(one) + "[[controller]]\nname = 'standby'\nred = 'core-red'\nblue = 'core-blue'").value();
+  const Show without = revise(two, one).value();
+  const Show again = revise(without, two).value();
+  EXPECT_EQ(again.nodes[find_node(again, "standby").value()].uid, two.nodes[find_node(two, "standby").value()].uid);
+  EXPECT_EQ(differences(without, again), differences(one, revise(one, two).value()));
+  EXPECT_EQ(to_toml(again), to_toml(two));
 }
 
 TEST(BoxNames, NoRenameMovesABoxEvenInAnExport) {
