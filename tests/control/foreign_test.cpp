@@ -60,6 +60,53 @@ TEST_F(ForeignRoutes, AreRefusedAShowsNameOrAReservedPort) {
   EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
 }
 
+/// The next file has no foreign route, and calls one of its own streams "guest".
+class AForeignName : public AtTheDesk {
+ protected:
+  void put_it_in_the_file() {
+    const Source source = foreign_source("guest", guest(2).foreign.value());
+    const Blob file = model.edited_file([&](Plant& it) {
+      it.learn({source});
+      it.devices[0].feeds.push_back({{4, 2}, source.stream.id});
+    });
+    ASSERT_EQ(ask(ApplyShow{file}, 5s).outcome, Outcome::acknowledged);
+  }
+
+  ApplyShow next{model.edited_file([](Plant& it) { it.streams[7].source.name = "guest"; })};
+};
+
+TEST_F(AForeignName, IsFreeOnceTheFileDropsItsOnlyRoute) {
+  put_it_in_the_file();
+  EXPECT_EQ(ask(next, 5s).outcome, Outcome::acknowledged);
+}
+
+TEST_F(AForeignName, IsNotFreeWhileASceneHasTheFilesRoute) {
+  put_it_in_the_file();
+  ask(SaveScene{"party"});
+  EXPECT_THAT(ask(next, 5s).reason, HasSubstr("of the foreign stream"));
+}
+
+TEST_F(AForeignName, IsNotFreeWhileTheCrewHasPatchedTheFilesStreamElsewhere) {
+  put_it_in_the_file();
+  Edit elsewhere = guest(2);
+  elsewhere.output = 2;
+  ask(elsewhere);
+  EXPECT_THAT(ask(next, 5s).reason, HasSubstr("of the foreign stream"));
+}
+
+TEST_F(AForeignName, StopsNoRestoresEditOfTheShow) {
+  ask(guest(2));
+  next.may_remove = {std::string(ApplyShow::kEverything)};
+  EXPECT_THAT(ask(next, 5s).reason, HasSubstr("of the foreign stream"));
+  next.purpose = "restore";
+  EXPECT_EQ(ask(next, 5s).outcome, Outcome::acknowledged);
+}
+
+TEST_F(AForeignName, IsRestoredThoughTheShowHasItToo) {
+  ASSERT_EQ(ask(next, 5s).outcome, Outcome::acknowledged);
+  EXPECT_EQ(ask(Patch{.edits = {guest(2)}, .together = true, .restores = true}, 5s).outcome, Outcome::acknowledged);
+}
+
 TEST_F(ForeignRoutes, AnAnnouncedNameNeverMeansTheShowsOwnStream) {
   Edit edit{.receiver = rack(0), .output = 4, .stream = "mix-1", .announced = true};
   EXPECT_THAT(ask(edit).reason, HasSubstr("is the show's own"));

@@ -208,6 +208,19 @@ TEST_F(EndedFork, AResetLeavesTheOutputsSettings) {
   EXPECT_EQ(setting(Setting::gain), -600);
 }
 
+TEST_F(EndedFork, NoChangeOfGrandmasterDropsAMute) {
+  const Blob file = to_document(file_with("first", kMix, "name = 'amp', grandmaster = true"));
+  ASSERT_THAT(ask(set(Setting::mute, 1)), IsAcknowledged());
+  for (const auto kind : {ApplyShow::Kind::apply, ApplyShow::Kind::reset}) {
+    const control::Reply reply = ask(ApplyShow{.file = file, .may_remove = {"*"}, .kind = kind});
+    EXPECT_EQ(reply.outcome, Outcome::refused);
+    EXPECT_THAT(reply.reason, testing::HasSubstr("without its mutes"));
+  }
+  ASSERT_THAT(ask(set(Setting::mute, 0)), IsAcknowledged());
+  EXPECT_NE(ask(ApplyShow{.file = file, .may_remove = {"*"}}).outcome, Outcome::refused);
+  EXPECT_TRUE(show().nodes.back().may_lead);
+}
+
 TEST_F(EndedFork, LeavesTheRoutesOfTheControllersSideIfThatLoses) {
   fork(file_with("laptop", "{ stream = 'mix', to = 'a' }, { stream = 'mix', to = 'a', output = 3 }"));
   ASSERT_THAT(ask(Patch{{{Verb::add, "a", 0, "mics"}}}), IsAcknowledged());

@@ -146,7 +146,7 @@ Checked<const Plant::Device*> Intake::receiver_named(const std::string& name) co
   return &device;
 }
 
-Checked<const Source*> Intake::stream_of(const Edit& edit) const {
+Checked<const Source*> Intake::stream_of(const Edit& edit, bool restores) const {
   const Plant& plant = show_.plant;
   const auto named = streams_.find(edit.stream);
   if (edit.announced && named != streams_.end()) {
@@ -169,7 +169,8 @@ Checked<const Source*> Intake::stream_of(const Edit& edit) const {
     return reject(Refusal::invalid, "that group carries the show's own {}, which is not as described; send to another",
                   name);
   }
-  if (named != streams_.end() || !is_name(edit.stream)) {
+  // A backup brings back what the plant had, even two streams of one name.
+  if ((named != streams_.end() && !restores) || !is_name(edit.stream)) {
     return reject(Refusal::invalid,
                   "give a foreign stream a name of 1 to {} plain characters that the show does not use", kLongestName);
   }
@@ -179,7 +180,7 @@ Checked<const Source*> Intake::stream_of(const Edit& edit) const {
   return reject(Refusal::invalid, "by rare chance {} has another stream's digest; give it another name", edit.stream);
 }
 
-Checked<> Intake::add_edit(const Edit& edit, const Plant::Device& device, proto::Op& op) const {
+Checked<> Intake::add_edit(const Edit& edit, const Plant::Device& device, bool restores, proto::Op& op) const {
   if (edit.channels == 0) return reject(Refusal::invalid, "an edit needs at least one channel");
   const bool means_all = edit.verb >= Verb::backup && edit.output == 0 && edit.channels == kAllOutputs.count;
   if (const int last = edit.output + edit.channels.value_or(1); last > device.outputs && !means_all) {
@@ -195,7 +196,7 @@ Checked<> Intake::add_edit(const Edit& edit, const Plant::Device& device, proto:
     route.set_delay(*edit.delay_samples);
   }
   if (edit.verb == Verb::add || edit.verb == Verb::swap) {
-    const Checked<const Source*> source = stream_of(edit);
+    const Checked<const Source*> source = stream_of(edit, restores);
     if (!source) return tl::unexpected(source.error());
     route.set_stream(name_source(op, **source));
     route.set_channel(edit.first_channel);
@@ -208,7 +209,7 @@ Checked<> Intake::add_edit(const Edit& edit, const Plant::Device& device, proto:
     if (edit.verb == Verb::add) route.set_count(feed.outputs.count);
   }
   if (edit.verb == Verb::backup) {
-    const Checked<const Source*> source = stream_of(edit);
+    const Checked<const Source*> source = stream_of(edit, restores);
     if (!source) return tl::unexpected(source.error());
     route.set_stream(name_source(op, **source));
     route.set_channel(edit.first_channel);
@@ -224,7 +225,8 @@ Checked<> Intake::add_edit(const Edit& edit, const Plant::Device& device, proto:
   return {};
 }
 
-Checked<Parts> Intake::split(const std::vector<Edit>& edits, std::size_t most_edits) const {
+Checked<Parts> Intake::split(const std::vector<Edit>& edits, bool restores) const {
+  const std::size_t most_edits = restores ? kMostEditsOfARestore : kMostEdits;
   if (edits.size() > most_edits) return reject(Refusal::invalid, "a request holds at most {} edits", most_edits);
   Parts parts;
   Budget budget{most_edits};
@@ -232,7 +234,7 @@ Checked<Parts> Intake::split(const std::vector<Edit>& edits, std::size_t most_ed
     const Checked<Devices> devices = receivers_matching(edit.receiver, budget);
     if (!devices) return tl::unexpected(devices.error());
     for (const Plant::Device* device : *devices) {
-      if (const Checked<> added = add_edit(edit, *device, parts[device->uid]); !added)
+      if (const Checked<> added = add_edit(edit, *device, restores, parts[device->uid]); !added)
         return tl::unexpected(added.error());
     }
   }
@@ -240,17 +242,17 @@ Checked<Parts> Intake::split(const std::vector<Edit>& edits, std::size_t most_ed
 }
 
 Checked<Parts> Intake::split(const Patch& patch) const {
-  Checked<Parts> parts = split(patch.edits, patch.restores ? kMostEditsOfARestore : kMostEdits);
+  Checked<Parts> parts = split(patch.edits, patch.restores);
   if (!parts) return parts;
   if (const Checked<> added = add_settings(patch, *parts); !added) return tl::unexpected(added.error());
   return parts;
 }
 
-Checked<Parts> Intake::shares_of(const SaveScene& save, std::size_t most_edits) const {
+Checked<Parts> Intake::shares_of(const SaveScene& save, bool restores) const {
   if (!is_name(save.name)) return reject(Refusal::invalid, "a scene's name has 1 to {} plain characters", kLongestName);
   const std::vector<Edit>& routes = save.routes.value_or(std::vector<Edit>{});
   if (!are_routes(routes)) return reject(Refusal::invalid, "a scene's routes can only be additions");
-  Checked<Parts> parts = split(routes, most_edits);
+  Checked<Parts> parts = split(routes, restores);
   if (!parts) return parts;
   for (const std::string& name : save.receivers) {
     const auto device = receiver_named(name);
@@ -278,7 +280,7 @@ Checked<Parts> Intake::shares_of(const SaveScene& save, std::size_t most_edits) 
 }
 
 Checked<Parts> Intake::split(const SaveScene& save) const {
-  Checked<Parts> parts = shares_of(save, kMostEdits);
+  Checked<Parts> parts = shares_of(save, /*restores=*/false);
   // The scene that it replaces may have had other receivers.
   if (parts && !parts->empty()) parts->merge(holders_of(save.name, erasure_of(save.name)));
   return parts;

@@ -70,10 +70,10 @@ class Intake {
   Checked<> check_size(const Parts& parts) const;
   Checked<Parts> split(const Patch& patch) const;
   Checked<const Plant::Device*> receiver_named(const std::string& name) const;
-  Checked<const Source*> stream_of(const Edit& edit) const;
-  Checked<> add_edit(const Edit& edit, const Plant::Device& device, proto::Op& op) const;
-  Checked<Parts> split(const std::vector<Edit>& edits, std::size_t most_edits) const;
-  Checked<Parts> shares_of(const SaveScene& save, std::size_t most_edits) const;
+  Checked<const Source*> stream_of(const Edit& edit, bool restores) const;
+  Checked<> add_edit(const Edit& edit, const Plant::Device& device, bool restores, proto::Op& op) const;
+  Checked<Parts> split(const std::vector<Edit>& edits, bool restores) const;
+  Checked<Parts> shares_of(const SaveScene& save, bool restores) const;
   Checked<Parts> split(const SaveScene& save) const;
   Checked<Parts> split(const std::string& scene, const proto::Op& op) const;
   Checked<Parts> split(const Withdraw& withdraw, LocalTime now) const;

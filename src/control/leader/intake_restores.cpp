@@ -25,7 +25,7 @@ void move_sources(proto::Op& from, proto::Op& to) {
 }  // namespace
 
 Checked<> Intake::read_scene(const SaveScene& scene, Reading& reading) const {
-  Checked<Parts> saves = shares_of(scene, kMostEditsOfARestore);
+  Checked<Parts> saves = shares_of(scene, /*restores=*/true);
   if (!saves) return tl::unexpected(saves.error());
   if (!scene.routes && !saves->empty()) return incomplete();
   for (auto& [uid, save] : *saves) {

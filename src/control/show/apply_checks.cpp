@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "control/table/settings.hpp"
 #include "media/description.hpp"
 #include "wire/address_text.hpp"
 
@@ -16,6 +17,12 @@ constexpr std::size_t kMostReceiversTold = 10;
 constexpr std::size_t kMostLossesTold = 1000;
 
 const ApplyShow& apply_of(const ApplyCase& asked) { return std::get<ApplyShow>(asked.request.action); }
+
+/// Of the edits that add anything, only a restore's is like this. Its patch replaces every route, scene and setting.
+bool is_of_a_restore(const ApplyShow& apply) {
+  return apply.kind == ApplyShow::Kind::apply && !apply.purpose.empty() &&
+         covers(apply.may_remove, ApplyShow::kEverything);
+}
 
 bool may_be_playing(const Mirror& mirror) {
   return mirror.device().outputs > 0 && (!mirror.has_been_live() || !mirror.streams().empty());
@@ -31,29 +38,76 @@ Verdict check_leader(const ApplyFacts& facts, const ApplyCase& asked) {
                      "once the new one leads");
 }
 
+/// Whether a scene, an armed change or a route that is not among the file's `feeds` has that stream.
+bool is_the_crews_too(const Table& table, const media::Stream& stream, const Feeds& feeds) {
+  const StreamKey key = stream_key(stream);
+  const auto has_it = [key](const proto::Route& it) { return it.stream() == key || it.backup() == key; };
+  const auto in_scene = [&](const proto::Share* it) { return std::ranges::any_of(it->routes(), has_it); };
+  const auto is_armed = [&](const proto::Cue* it) {
+    return it->fired() == 0 && std::ranges::any_of(it->edits(), has_it, &proto::Edit::route);
+  };
+  if (std::ranges::any_of(table.shares(), in_scene) || std::ranges::any_of(table.cues(), is_armed)) return true;
+  for (media::OutputId index = 0; const proto::Output& output : table.outputs()) {
+    const Feeds here = within(feeds, {index++, 1});
+    if (output.stream() != key && output.backup() != key) continue;
+    if (here.empty()) return true;
+    const Feed& file = here.front();
+    if (output.stream() == key && (file.stream != stream.id || file.first_channel != output.channel())) return true;
+    if (output.backup() == key && file.backup.value_or(FeedBackup{}).stream != stream.id) return true;
+  }
+  return false;
+}
+
 /// A patch of a foreign stream is refused for the same clash, and an export that had one would not load.
 Verdict check_foreign_streams(const ApplyFacts& facts, const ApplyCase& asked) {
+  const bool restores = is_of_a_restore(apply_of(asked));
   for (const auto& [uid, mirror] : facts.mirrors) {
     if (!same_in(asked.next.plant, mirror.device())) continue;
     for (const Table* table : {&mirror.table(), &mirror.outlook()}) {
       for (const auto& each : table->sources()) {
         const Source& source = each.second;
-        // The last file's own foreign routes go with that file.
-        if (!is_foreign_key(each.first) ||
-            std::ranges::count(mirror.device().feeds, source.stream.id, &Feed::stream) > 0)
-          continue;
+        if (!is_foreign_key(each.first)) continue;
         const auto is_rival = [&](const Plant::Stream& own) {
-          return !own.removed &&
-                 (own.source.name == source.name || media::shares_a_group(source.stream, own.source.stream));
+          return !own.removed && ((!restores && own.source.name == source.name) ||
+                                  media::shares_a_group(source.stream, own.source.stream));
         };
         const auto rival = std::ranges::find_if(asked.next.plant.streams, is_rival);
         if (rival == asked.next.plant.streams.end() || std::ranges::any_of(facts.show.plant.streams, is_rival))
+          continue;
+        // The last file's own foreign routes go with that file.
+        const Feeds& feeds = mirror.device().feeds;
+        if (std::ranges::count(feeds, source.stream.id, &Feed::stream) > 0 &&
+            (restores || !is_the_crews_too(*table, source.stream, feeds)))
           continue;
         return must_refuse(Refusal::invalid, fmt::format("the stream \"{}\" has the name or a group of the foreign "
                                                          "stream \"{}\" on {}; change it, or first remove "
                                                          "that stream's routes, in scenes too",
                                                          rival->source.name, source.name, mirror.device().name));
       }
+    }
+  }
+  return {};
+}
+
+/// A change of `grandmaster` makes another device, whose table begins empty. Its box would sound at full level.
+Verdict check_settings(const ApplyFacts& facts, const ApplyCase& asked) {
+  if (apply_of(asked).kind == ApplyShow::Kind::keep || is_of_a_restore(apply_of(asked))) return {};
+  const auto is_set = [](const proto::Output& output) {
+    return is_locked(output) || settings_of(output).level() != OutputSettings{}.level();
+  };
+  for (const Member& heir : asked.next.members) {
+    if (heir.removed || heir.role != Member::Role::device || facts.mirrors.contains(heir.uid)) continue;
+    for (const auto& [uid, mirror] : facts.mirrors) {
+      const Plant::Device& old = mirror.device();
+      if (old.removed || std::ranges::count(heir.former_names, old.name) == 0) continue;
+      const auto stays = [&](const Member& it) { return it.uid == old.uid && !it.removed; };
+      if (std::ranges::any_of(asked.next.members, stays) || std::ranges::none_of(mirror.outlook().outputs(), is_set) ||
+          facts.show.settings_of(old.node).timing.role == asked.next.settings_of(heir.node).timing.role)
+        continue;
+      return must_refuse(Refusal::invalid,
+                         fmt::format("a change of `grandmaster` makes another device of {}, without its mutes, gains, "
+                                     "polarities and locks; remove its routes, in the file too, and clear those first",
+                                     old.name));
     }
   }
   return {};
@@ -294,8 +348,8 @@ tl::unexpected<Reply> must_refuse(Refusal refusal, std::string reason, std::vect
 
 Verdict check_apply(const ApplyFacts& facts, const ApplyCase& asked) {
   for (const auto check :
-       {check_leader, check_foreign_streams, check_rehearsal, check_clocks, check_consent, check_unheard, check_room,
-        check_boxes, check_addresses, check_latency, check_recorders, check_scenes}) {
+       {check_leader, check_foreign_streams, check_settings, check_rehearsal, check_clocks, check_consent,
+        check_unheard, check_room, check_boxes, check_addresses, check_latency, check_recorders, check_scenes}) {
     if (Verdict verdict = check(facts, asked); !verdict) return verdict;
   }
   return {};
