@@ -1,6 +1,8 @@
 // Scenes: saved in two places, and switched on one sample.
 #include "control/desk_fixture.hpp"
 #include "control/stored.hpp"
+#include "control/table/route_client.hpp"
+#include "control/table/settings.hpp"
 
 namespace corvane::control::test {
 namespace {
@@ -367,6 +369,64 @@ TEST_F(Scenes, AnEditOfARouteWaitsForAnEarlierChangeThatNarrowsIt) {
   delay.delay_samples = 96;
   EXPECT_EQ(ask(delay).outcome, Outcome::acknowledged);
   EXPECT_EQ(playing(0), (Feeds{{{0, 1}, 0, 0, 96}, stereo(1, 1)}));
+}
+
+/// The racks' first two outputs have the file's route, and two more of rack 0 have the crew's.
+class AboutToSwitch : public AtTheDesk {
+ protected:
+  AboutToSwitch() {
+    ask(add(0, 4, 5));
+    ask(SaveScene{"song"});
+  }
+
+  void apply_after(Action earlier, const std::function<void(Plant::Device&)>& edit) {
+    const Reply first = ask(std::move(earlier), 30ms);
+    ASSERT_EQ(first.outcome, Outcome::pending);
+    const Blob file = model.edited_file([&](Plant& it) { edit(it.devices[0]); });
+    ask(ApplyShow{file}, 3s);
+    EXPECT_EQ(outcome_after(0s, first), Outcome::acknowledged);
+  }
+  static void give_backup(Plant::Device& device) { device.feeds[0].backup = FeedBackup{.stream = 1}; }
+  bool has_backup() { return desk().devices().at(0).routes.at(0).route.backup.has_value(); }
+
+  const Patch no_backup{.edits = {{Verb::remove_backup, rack(0), 0}}, .together = true};
+};
+
+TEST_F(AboutToSwitch, ARecallLeavesTheBackupOfALaterApply) {
+  apply_after(RecallScene{"song"}, give_backup);
+  EXPECT_TRUE(has_backup());
+}
+
+TEST_F(AboutToSwitch, ARecallLeavesTheDelayThatALaterApplyGivesTheDevice) {
+  apply_after(RecallScene{"song"}, [](Plant::Device& it) { it.delay_samples = 96; });
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), {{4, 2}, 5, 0, 96}}));
+}
+
+TEST_F(AboutToSwitch, ARecallLeavesTheOutputsThatALaterApplyAdds) {
+  apply_after(RecallScene{"song"}, [](Plant::Device& it) {
+    it.feeds.push_back(stereo(it.outputs, 1));
+    it.outputs += 2;
+  });
+  EXPECT_THAT(desk().devices().at(0).routes, testing::SizeIs(3));
+}
+
+TEST_F(AboutToSwitch, ARemovalThatFoundNoBackupLeavesThatOfALaterApply) {
+  apply_after(no_backup, give_backup);
+  EXPECT_TRUE(has_backup());
+}
+
+TEST_F(AboutToSwitch, ARemovalThatFoundNoBackupLeavesThatOfALaterEdit) {
+  ask(no_backup, 30ms);
+  ask(Edit{Verb::backup, rack(0), 0, "mix-1"}, 1s);
+  EXPECT_TRUE(has_backup());
+}
+
+TEST_F(AboutToSwitch, ASettingLeavesALaterOne) {
+  const auto mute = [](int value) { return std::vector<OutputEdit>{{rack(0), 0, 1, Setting::mute, value}}; };
+  ask(Patch{.together = true, .settings = mute(0)}, 30ms);
+  EXPECT_EQ(ask(Patch{.settings = mute(1)}, 1s).outcome, Outcome::acknowledged);
+  const Table table = RouteClient::stored_table(model.node(0).disk.contents, "").value();
+  EXPECT_EQ(setting_of(table.outputs()[0], Setting::mute), 1);
 }
 
 TEST_F(Scenes, TheLivePatchCanBeSavedAndReturnedTo) {

@@ -246,18 +246,15 @@ LocalTime RouteClient::ready_at(const proto::Op& op, LocalTime now, std::optiona
   const bool lacks_list = op.receivers() != 0 && !op.has_list() && !table_.find(Kind::kReceivers, op.receivers());
   if (op.batch() > inbox_.released || lacks_list || !has_settings_of(op.show())) return LocalTime::never();
   const std::vector<bool> outputs = outputs_set_by(table_, op);
-  // A lock decides which outputs a recall sets.
-  const bool locks = std::ranges::any_of(op.patch().edits(), [](const auto& it) { return sets(it, Setting::lock); });
   for (const proto::Cue* cue : table_.cues()) {
     if (cue->fired() > 0 || op.has_withdraw()) continue;
     if (!sample) return LocalTime::never();
     const Duration ahead = media::time_of({cue->at()}) - media::time_of(*sample);
-    const proto::Receipt* receipt = table_.receipt(cue->request());
     // Requests take effect in the order of the log, except that one with a given time takes effect at that time.
     const bool would_overtake =
-        cue->scheduled() ? !op.has_at() && op.has_accepted() && cue->at() <= op.accepted() && ahead < kLongestLead
-                         : !op.scheduled() && (!op.has_at() || cue->at() > op.at()) && receipt &&
-                               (locks || lists_any(*receipt, outputs));
+        cue->scheduled()
+            ? !op.has_at() && op.has_accepted() && cue->at() <= op.accepted() && ahead < kLongestLead
+            : !op.scheduled() && (!op.has_at() || cue->at() > op.at()) && must_follow(table_, op, outputs, *cue);
     if (would_overtake) return now + std::max<Duration>(ahead, 1ms);
   }
   const bool is_patient = attachment_.reports_sent() <= inbox_.heard_on_both + kMostReportsOnOneLeg &&

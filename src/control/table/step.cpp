@@ -550,7 +550,7 @@ Outputs outputs_of(const Table& table, const proto::Share& share) {
 
 std::vector<bool> outputs_set_by(const Table& table, const proto::Op& op) {
   Outputs outputs = outputs_for(table, op);
-  if (op.has_show() && patches_file_routes(table.show(), op)) return outputs_between(table.show(), op.show(), outputs);
+  if (op.has_show() && patches_file_routes(table.show(), op)) return outputs_altered(table.show(), op.show(), outputs);
   Edits edits = edits_of(table, op);
   // The table may not have their streams yet, and an edit that is cut needs none.
   for (proto::Edit& edit : edits) edit.set_cut_to(0);
@@ -572,6 +572,22 @@ std::vector<bool> outputs_set_by(const Table& table, const proto::Op& op) {
   if (!op.has_at() && std::ranges::any_of(table.cues(), [](const proto::Cue* it) { return is_imminent(*it); }))
     note_those_set_in(table.outputs_before(rank_of(table, op)));
   return set;
+}
+
+bool must_follow(const Table& table, const proto::Op& op, const std::vector<bool>& outputs, const proto::Cue& cue) {
+  const Receipt* receipt = table.receipt(cue.request());
+  if (!receipt) return false;
+  // Locks decide which outputs a recall sets, and it sets all that there are when it fires.
+  const bool locks = std::ranges::any_of(op.patch().edits(), [](const auto& it) { return sets(it, Setting::lock); });
+  if (locks || op.show().outputs() > table.show().outputs() || lists_any(*receipt, outputs)) return true;
+  // The receipt lists no settings, and no output that has yet to get the backup which the cue removes.
+  const auto is_unlisted = [](const proto::Edit& it) { return it.verb() == proto::Edit::SET || is_backup_edit(it); };
+  if (std::ranges::none_of(cue.edits(), is_unlisted)) return false;
+  proto::Op armed;
+  *armed.mutable_patch()->mutable_edits() = cue.edits();
+  Receipt claimed;
+  list_outputs(claimed, outputs_set_by(table, armed));
+  return lists_any(claimed, outputs);
 }
 
 OutputsGivenWay gives_way_at(const Table& table, const proto::Op& op) {

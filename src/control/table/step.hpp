@@ -56,6 +56,9 @@ Outputs outputs_of(const Table& table, const proto::Share& share);
 /// The outputs that `op` would set, before or after the cues for the earliest safe sample.
 std::vector<bool> outputs_set_by(const Table& table, const proto::Op& op);
 
+/// Whether it matters that `op`, which would set `outputs`, runs only after that armed cue.
+bool must_follow(const Table& table, const proto::Op& op, const std::vector<bool>& outputs, const proto::Cue& cue);
+
 /// If `op` is a version of the show: where it would leave a later patch or delay in place of its own.
 OutputsGivenWay gives_way_at(const Table& table, const proto::Op& op);
 

@@ -387,6 +387,17 @@ std::vector<bool> outputs_between(const proto::ShowPart& old, const proto::ShowP
   return changed;
 }
 
+std::vector<bool> outputs_altered(const proto::ShowPart& old, const proto::ShowPart& next, const Outputs& outputs) {
+  std::vector<bool> altered = outputs_between(old, next, outputs);
+  const FileOutputs was = outputs_in(old, outputs.size());
+  const FileOutputs is = outputs_in(next, outputs.size());
+  for (std::size_t index = 0; index < outputs.size(); ++index) {
+    if (was[index].output.delay() != is[index].output.delay() || !same_backup(was[index].output, is[index].output))
+      altered[index] = true;
+  }
+  return altered;
+}
+
 LaterChanges later_changes(const Table& table, const proto::ShowPart& old, const proto::Op& op,
                            const Outputs& outputs) {
   // A table lacks an apply that has ended only if both its copies went back. What it has taken since that apply stays.

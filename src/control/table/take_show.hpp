@@ -25,7 +25,10 @@ bool keeps_routes(const proto::Op& op);
 /// The outputs whose routes differ between the two files, whatever they play now.
 std::vector<bool> outputs_between(const proto::ShowPart& old, const proto::ShowPart& next, const Outputs& outputs);
 
-/// The outputs that those edits leave out: the crew set them after the apply, through a store that lacked it.
+/// Those, and the outputs that get only another backup, or the device's new delay.
+std::vector<bool> outputs_altered(const proto::ShowPart& old, const proto::ShowPart& next, const Outputs& outputs);
+
+/// The outputs that edits_between() leaves out: the crew set them after the apply, through a store that lacked it.
 struct LaterChanges {
   std::set<std::uint32_t> patched;
   std::set<std::uint32_t> delayed;
