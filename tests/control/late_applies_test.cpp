@@ -7,7 +7,7 @@ namespace {
 /// Racks 2 and 3 and the desk, which is node 4, are the keepers.
 class WithKeepersAway : public AtTheDesk {
  protected:
-  WithKeepersAway() : AtTheDesk(small_plant(4)) {}
+  explicit WithKeepersAway(Plant plant = small_plant(4)) : AtTheDesk(std::move(plant)) {}
 
   void cut(std::initializer_list<NodeId> nodes, bool is_cut = true) {
     for (const NodeId node : nodes) model.node(node).cut = {is_cut, is_cut};
@@ -35,6 +35,42 @@ TEST_F(WithKeepersAway, ALeaderThatHasJustStartedTakesNoPatchOfAStreamThatItsSto
   EXPECT_THAT(ask(add(0, 4, 7)).reason, HasSubstr("an apply that changes mix-7 is pending"));
   heal();
   EXPECT_EQ(ask(removal).outcome, Outcome::acknowledged);
+}
+
+/// It puts mix-1 on outputs 2 and 3 of rack 0, whose link has no room for both that and mix-7.
+class AStuckApply : public WithKeepersAway {
+ protected:
+  AStuckApply() : WithKeepersAway(plant()) {
+    cut({2, 3});
+    CORVANE_ASSERT(ask(addition).outcome == Outcome::pending);
+  }
+  static Plant plant() {
+    Plant plant = small_plant(4);
+    plant.links[0].bits_per_second = plant.links[1].bits_per_second = 45e6;
+    plant.streams[7].bits_per_second = 30e6;
+    return plant;
+  }
+
+  Request addition =
+      request(ApplyShow{model.edited_file([](Plant& it) { it.devices[0].feeds.push_back(stereo(2, 1)); })});
+};
+
+TEST_F(AStuckApply, StopsNoGainAndNoPatchOfOtherOutputs) {
+  EXPECT_EQ(ask(Patch{.settings = {{rack(0), 0, {}, Setting::gain, -1200}}}).outcome, Outcome::acknowledged);
+  EXPECT_EQ(ask(add(0, 4, 5)).outcome, Outcome::acknowledged);
+  EXPECT_EQ(ask(swap(0, 0, 6)).outcome, Outcome::acknowledged);
+  heal();
+  EXPECT_EQ(ask(addition).outcome, Outcome::acknowledged);
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 6), stereo(2, 1), stereo(4, 5)}));
+}
+
+TEST_F(AStuckApply, KeepsItsOutputsAndItsRoom) {
+  for (const Edit& edit : {add(0, 1, 5), add(0, 3, 5), swap(0, 2, 5), remove(0, 3), add(0, 4, 7)})
+    EXPECT_THAT(ask(edit).reason, HasSubstr("an apply that changes rack-0 is pending"));
+}
+
+TEST_F(AStuckApply, DISABLED_StopsNoScene) {
+  EXPECT_NE(ask(SaveScene{"song", {rack(0)}}).outcome, Outcome::unavailable);
 }
 
 /// Only rack 2 has saved the apply when the store goes back.

@@ -72,6 +72,22 @@ std::vector<ReceiverOutputs> outputs_patched(const Parts& parts, const Receivers
   return patched;
 }
 
+/// Whether `op` comes to the same before an apply that patches those outputs as after it.
+bool leaves_alone(const proto::Op& op, const Mirror& mirror, const std::set<std::uint32_t>& outputs) {
+  if (!op.has_patch() || op.patch().restores()) return false;
+  proto::Op routing = op;
+  routing.mutable_patch()->clear_edits();
+  for (const proto::Edit& edit : op.patch().edits()) {
+    if (edit.verb() == proto::Edit::SET && !sets(edit, Setting::lock)) continue;
+    const auto next = outputs.lower_bound(edit.route().output());
+    const bool names_one = next != outputs.end() && *next - edit.route().output() < std::max(edit.route().count(), 1U);
+    if (names_one || !mirror.has_been_live()) return false;
+    *routing.mutable_patch()->add_edits() = edit;
+  }
+  const std::vector<bool> set = outputs_set_by(mirror.outlook_of_routes(), routing);
+  return std::ranges::none_of(outputs, [&](std::uint32_t it) { return it < set.size() && set[it]; });
+}
+
 }  // namespace
 
 Reply Requests::submit(const Request& request, const std::string& obstacle, LocalTime now) {
@@ -229,18 +245,32 @@ bool Requests::withdraw_early_cues(const Try& asked, const std::vector<Uid>& nea
   return is_any_leaving;
 }
 
-/// While the write of an apply is open, nothing may come to use what it removes.
+/// While the write of an apply is open, nothing may come to use what it removes, or the outputs or room it needs.
 std::string Requests::obstacle_to(const Parts& parts) const {
   const Applies& applies = std::as_const(show_).applies();
+  const auto pending = [](const std::string& name) { return fmt::format("an apply that changes {} is pending", name); };
+  std::map<Uid, Streams> wanted;
   for (const auto& [uid, op] : parts) {
-    std::string name = applies.is_being_changed(uid) && !op.has_erase() ? receivers_.at(uid).device().name : "";
+    if (op.has_withdraw() || op.has_erase() || is_of_mutes(op)) continue;
+    const Mirror& mirror = receivers_.at(uid);
     for (const mapped::Source& source : op.sources()) {
-      if (!source.stream().has_dialect() && applies.is_being_changed(source.stream().uid())) name = source.name();
+      if (!source.stream().has_dialect() && applies.is_being_removed(source.stream().uid()))
+        return pending(source.name());
     }
-    if (!name.empty() && !op.has_withdraw() && !is_of_mutes(op))
-      return fmt::format("an apply that changes {} is pending", name);
+    if (applies.is_being_removed(uid)) return pending(mirror.device().name);
+    if (!applies.being_patched().contains(uid)) continue;
+    const Applies::Patching& patching = applies.being_patched().at(uid);
+    const Streams streams = mirror.streams_of(op);
+    const bool takes_room = !std::ranges::includes(mirror.streams(), streams);
+    if (!leaves_alone(op, mirror, patching.outputs) || (takes_room && !patching.is_weighed))
+      return pending(mirror.device().name);
+    if (takes_room) wanted[uid] = streams;
   }
-  return {};
+  if (wanted.empty()) return {};
+  const std::string& name = receivers_.at(wanted.begin()->first).device().name;
+  for (const auto& [uid, patching] : applies.being_patched())
+    wanted[uid].insert(patching.streams.begin(), patching.streams.end());
+  return receivers_.room_for(wanted).known ? "" : pending(name);
 }
 
 /// A retry goes to the listed receivers that lack it, and to no others.

@@ -19,8 +19,10 @@ Term::Term(const ShowLeader::Context& context, std::vector<Event>& events, const
       requests_(context.show, receivers_, show_, outcomes_),
       retry_at_(now) {
   receivers_.set_name_check([this](Uid sender) { return show_.vouches_for_names(sender, now_); });
-  receivers_.set_apply_check(
-      [this](Uid receiver) { return std::as_const(show_).applies().is_being_changed(receiver); });
+  receivers_.set_apply_check([this](Uid receiver) {
+    const Applies& applies = std::as_const(show_).applies();
+    return applies.is_being_removed(receiver) || applies.being_patched().contains(receiver);
+  });
   receivers_.set_precedences([this](Uid receiver, std::uint64_t after, proto::Op& version) {
     std::as_const(show_).applies().add_precedences(receiver, after, version);
   });

@@ -521,21 +521,36 @@ void Applies::note_changes() {
   const Register& shared = context_.shared;
   const ShowId coming = shared.is_changing_version() ? id_of(shared.latest()) : ShowId{};
   if (std::exchange(changes_of_, coming) == coming) return;
-  being_changed_.clear();
+  being_removed_.clear();
+  being_patched_.clear();
   forced_off_.clear();
   if (!shared.is_changing_version()) return;
   const Result<CompiledShow> next = context_.compiler.compile(bytes_in(shared.latest().version().document()));
   if (!next) return;
   for (const proto::ShowReceipt& receipt : shared.latest().receipts()) {
     for (const proto::ApplyPart& part : receipt.parts()) {
-      if (receipt.version() == coming.version && !part.added().empty()) being_changed_.insert(part.receiver());
+      if (receipt.version() != coming.version || part.added().empty()) continue;
+      const proto::Precedence all = with_all_outputs(part);
+      being_patched_[part.receiver()] = {
+          {all.outputs().begin(), all.outputs().end()}, {}, receipt.altered_streams().empty()};
+    }
+  }
+  for (const Plant::Device& device : next->plant.devices) {
+    if (!being_patched_.contains(device.uid)) continue;
+    Patching& patching = being_patched_.at(device.uid);
+    for (const Feed& feed : device.feeds) {
+      for (const StreamId id : {feed.stream, feed.backup ? feed.backup->stream : feed.stream}) {
+        const media::Stream& stream = next->plant.stream(id).source.stream;
+        if (patching.streams.insert(stream_key(stream)).second && !same_in(context_.show.plant, stream))
+          patching.is_weighed = false;
+      }
     }
   }
   for (const Plant::Device& device : context_.show.plant.devices) {
-    if (shrinks(device, next->plant)) being_changed_.insert(device.uid);
+    if (shrinks(device, next->plant)) being_removed_.insert(device.uid);
   }
   for (const Plant::Stream& stream : context_.show.plant.streams) {
-    if (shrinks(stream, next->plant)) being_changed_.insert(stream.source.stream.uid);
+    if (shrinks(stream, next->plant)) being_removed_.insert(stream.source.stream.uid);
   }
 }
 

@@ -69,8 +69,16 @@ class Applies {
 
   Result<std::vector<Loss>> losses(const ApplyShow& apply, LocalTime now) const;
 
-  /// Whether a version that has yet to commit removes or narrows this stream or device, or patches this device.
-  bool is_being_changed(Uid uid) const { return being_changed_.contains(uid); }
+  /// Whether a version that has yet to commit removes or narrows this stream or device.
+  bool is_being_removed(Uid uid) const { return being_removed_.contains(uid); }
+
+  /// What such a version is to patch at one receiver.
+  struct Patching {
+    std::set<std::uint32_t> outputs;
+    std::set<StreamKey> streams;  ///< of its routes in the file
+    bool is_weighed = false;      ///< the running show knows how much room those take
+  };
+  const std::map<Uid, Patching>& being_patched() const { return being_patched_; }
 
   Leaving leaving() const;
 
@@ -90,7 +98,7 @@ class Applies {
   bool excuses(const proto::Keeper& keeper) const;
   /// The crew has asked to keep or reset a show that an empty store cannot fetch.
   bool insists() const { return insists_; }
-  /// Brings is_being_changed() up to date.
+  /// Brings is_being_removed() and being_patched() up to date.
   void note_changes();
   /// Closes the applies that are through, and tells the host of the outcomes that have committed.
   LocalTime run(LocalTime now);
@@ -131,7 +139,8 @@ class Applies {
   Random random_;
   mutable std::map<Key, Waiting> waiting_;
   std::map<RequestKey, LocalTime> first_asked_;
-  std::set<Uid> being_changed_;
+  std::set<Uid> being_removed_;
+  std::map<Uid, Patching> being_patched_;
   ShowId changes_of_;
   ShowId reviewed_;
   /// The `switched_off` that counts while a request is being judged, or while is_attached() is.
