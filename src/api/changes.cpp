@@ -82,7 +82,8 @@ class Changes {
   void submit(const Call& call, control::Request request) {
     const auto sent = std::make_shared<const control::Request>(std::move(request));
     const Urgency urgency = urgency_of(*sent);
-    if (is_of_mutes(*sent) && !service_.knows_a_leader() && service_.hatch.has_room_for(urgency))
+    if (is_of_mutes(*sent) && !call.caller.is_late && !service_.knows_a_leader() &&
+        service_.hatch.has_room_for(urgency))
       mute_without_leader(call, sent);
     if (call.caller.role < Role::operator_) return submit_for_guest(call, sent);
     submit_with(

@@ -223,14 +223,15 @@ class UdpGateway final : public Gateway {
     if (message.address == kStatus) {
       for (const Udp::endpoint& to : origin.listeners) report(status(), to);
     }
-    if (!*request || (!service_.knows_a_leader() && age_of_packet(socket_) > kLongestUnread)) return;
+    if (!*request) return;
     const auto tell = [this, origin, address = message.address](const http::Response& response) {
       const Json answer = Json::parse(response.body);
       // A desk sends to every controller, and a standby leaves the answer to the leader, known to it or not.
       if (response.status == 307 || (response.status == 503 && !answer.contains("outcome"))) return;
       reply(origin, address, answer.value("outcome", "refused"), answer.value("error", answer.value("reason", "")));
     };
-    service_.router.handle_for({Role::operator_, origin.name}, **request, std::make_shared<Answer>(tell));
+    const Caller caller{Role::operator_, origin.name, {}, age_of_packet(socket_) > kLongestUnread};
+    service_.router.handle_for(caller, **request, std::make_shared<Answer>(tell));
   }
 
   /// Empty in a standby.
