@@ -7,18 +7,18 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 |---|---|---|
 | KB1 | mended | [fresh-nights](fresh-nights.md); `test_a_controller_on_an_old_store_…` |
 | KB2 | mended | [forced-apply-rested-on-the-store](bugs/bug-forced-apply-rested-on-the-store.md) |
-| KB3 | open in part | Mended unless every running box is blank: [empty-disk-sounds-a-muted-output](bugs/bug-empty-disk-sounds-a-muted-output.md), [blank-rack-boots-first](bugs/bug-blank-rack-boots-first.md) |
-| KB4 | open in part | Mended unless the store is lost between the steps. No fix was tried for that: [half-done-restore-never-ended](bugs/bug-half-done-restore-never-ended.md) |
+| KB3 | open in part | Mended unless every running box is blank, which has an expected failure: [empty-disk-sounds-a-muted-output](bugs/bug-empty-disk-sounds-a-muted-output.md), [blank-rack-boots-first](bugs/bug-blank-rack-boots-first.md) |
+| KB4 | open in part | Mended unless the store is lost between the steps. A fix for that gave two new wrong outcomes: [half-done-restore-never-ended](bugs/bug-half-done-restore-never-ended.md), [changed-outcomes-traced](changed-outcomes-traced.md) |
 | KB5 | not reproduced | Their tests of `c984229` pass unchanged: [no-copy-survives](no-copy-survives.md) |
-| KB6 | open in part | An alarm if both copies are empty: [table-is-lost-without-a-word](bugs/bug-table-is-lost-without-a-word.md), [no-copy-survives](no-copy-survives.md) |
+| KB6 | open in part | An alarm if both copies are empty. Waiting for every keeper let one dead keeper block applies: [table-is-lost-without-a-word](bugs/bug-table-is-lost-without-a-word.md), [changed-outcomes-traced](changed-outcomes-traced.md) |
 | KB7 | mended | [files-and-programs](files-and-programs.md) |
 | KB8 | mended | [failover-is-forgotten-with-no-controller](bugs/bug-failover-is-forgotten-with-no-controller.md) |
 | KB9 | open in part | Takes and the show log are mended: [take-is-lost-without-a-word](bugs/bug-take-is-lost-without-a-word.md), [show-log-is-not-synced](bugs/bug-show-log-is-not-synced.md) |
 | KB10 | open in part | Mended on one store. The 200 while `pending` stays: [nmos-restart-forgets-what-clients-were-told](bugs/bug-nmos-restart-forgets-what-clients-were-told.md) |
 | KB11 | mended | [heat-hides-a-turning-delay](bugs/bug-heat-hides-a-turning-delay.md) |
 | KB12 | mended | [heat-hides-a-turning-delay](bugs/bug-heat-hides-a-turning-delay.md) |
-| KB13 | open in part | A fix that costs only a lock is known, and was not built: [island-with-every-device-of-its-file](bugs/bug-island-with-every-device-of-its-file.md), [look-alikes](look-alikes.md), [test-review-9](test-review-9.md) |
-| KB14 | open in part | A further fix kept a healthy load-in from locking, and was undone: [declaration-came-back-from-an-older-disk](bugs/bug-declaration-came-back-from-an-older-disk.md), [copy-voted-among-many-voters](bugs/bug-copy-voted-among-many-voters.md) |
+| KB13 | open in part | A further fix was built. It kept a healthy second night from locking, and was not kept: [island-with-every-device-of-its-file](bugs/bug-island-with-every-device-of-its-file.md), [clock-nights](clock-nights.md) |
+| KB14 | open in part | Two further fixes cost healthy plants their lock, and were not kept: [declaration-came-back-from-an-older-disk](bugs/bug-declaration-came-back-from-an-older-disk.md), [copy-voted-among-many-voters](bugs/bug-copy-voted-among-many-voters.md), [clock-nights](clock-nights.md) |
 | KB15 | mended | [files-and-programs](files-and-programs.md) |
 | KB16 | open in part | As KB3 for an empty disk. An old one has an expected failure: [receiver-limits](receiver-limits.md) |
 | KB17 | mended | [files-and-programs](files-and-programs.md) |
@@ -30,16 +30,16 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | KB23 | open | Two attempts. One fails, and the other costs most locks, so it is [not impossible](test-review-9.md): [look-alikes](look-alikes.md) |
 | KB24 | mended | [fileless-boxes-voted-for-the-wrong-show](bugs/bug-fileless-boxes-voted-for-the-wrong-show.md) |
 | KB25 | open in part | [command-with-an-id-sends-no-ticket](bugs/bug-command-with-an-id-sends-no-ticket.md), [late-scene-request-ran-at-a-new-rack](bugs/bug-late-scene-request-ran-at-a-new-rack.md), [no-copy-survives](no-copy-survives.md) |
-| KB26 | open | The argument that no fix is possible [does not hold](test-review-7.md), and none was tried: [no-copy-survives](no-copy-survives.md) |
+| KB26 | open | A fix for its first half lost an edit that really came later. The second half had no attempt, and has no test: [changed-outcomes-traced](changed-outcomes-traced.md) |
 | KB27 | mended | [unsaved-mute-lapses-or-sticks](bugs/bug-unsaved-mute-lapses-or-sticks.md) |
 | KB28 | mended | [files-and-programs](files-and-programs.md) |
-| KB29 | open in part | [overwritten-wav-keeps-its-length](bugs/bug-overwritten-wav-keeps-its-length.md) |
+| KB29 | open in part | Two fixes for a part that is unread failed: [overwritten-wav-keeps-its-length](bugs/bug-overwritten-wav-keeps-its-length.md), [edit-of-a-wavs-unread-part-plays](bugs/bug-edit-of-a-wavs-unread-part-plays.md) |
 | KB30 | mended | [stall-selects-a-recorders-backup](bugs/bug-stall-selects-a-recorders-backup.md) |
 | KB31 | open | Stated limits. What was run broke no promise, and nothing was changed: [security-limits-tried](security-limits-tried.md) |
 | KB32 | open | Each has an expected failure for part of it, and no fix was built: [receiver-limits](receiver-limits.md) |
 | KB33 | not reproduced | Their tests of `c984229` pass unchanged: [no-copy-survives](no-copy-survives.md) |
 | KB34 | mended | [retry-was-refused-at-a-removed-rack](bugs/bug-retry-was-refused-at-a-removed-rack.md) |
-| KB35 | open in part | Mended where the keepers or another store have the first try: [retry-after-a-lost-store-changed-its-outcome](bugs/bug-retry-after-a-lost-store-changed-its-outcome.md) |
+| KB35 | open in part | Mended for a retry's outcome, and where the keepers or another store have the first try: [retry-after-a-lost-store-changed-its-outcome](bugs/bug-retry-after-a-lost-store-changed-its-outcome.md), [two-stores-gave-one-retry-two-outcomes](bugs/bug-two-stores-gave-one-retry-two-outcomes.md) |
 | KB36 | mended | [waits](waits.md) |
 | KB37 | mended | [waits](waits.md) |
 | KB38 | mended | [waits](waits.md) |
@@ -47,12 +47,12 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | KB40 | open | Each has an expected failure for part of it, and no fix was built: [receiver-limits](receiver-limits.md) |
 | KB41 | open | The stalls were not reproduced on five nodes. 600 were not run: [receiver-limits](receiver-limits.md) |
 | KB42 | mended | [fresh-nights](fresh-nights.md); `power_up_test.cpp` |
-| KB43 | open in part | The early recall is mended: [fresh-nights](fresh-nights.md). The other listing is not traced |
-| KB44 | open in part | [lone-controller-listed-its-file](bugs/bug-lone-controller-listed-its-file.md). The routes under old names were not tried again |
+| KB43 | mended | The early recall: [fresh-nights](fresh-nights.md). The other listing was not reproduced: [untested-issues](untested-issues.md) |
+| KB44 | open in part | [lone-controller-listed-its-file](bugs/bug-lone-controller-listed-its-file.md). The routes under old names have an expected failure, and had no attempt: [untested-issues](untested-issues.md) |
 | KB45 | mended | Two causes, and the old seeds pass: [bad-stamps-hid-heat-from-the-bound](bugs/bug-bad-stamps-hid-heat-from-the-bound.md), [first-exchange-after-a-gap-was-believed](bugs/bug-first-exchange-after-a-gap-was-believed.md) |
-| KB46 | open | The argument [holds in part](test-review-7.md): [no-copy-survives](no-copy-survives.md) |
+| KB46 | open in part | Mended unless the store is lost: [pending-was-told-before-it-was-stored](bugs/bug-pending-was-told-before-it-was-stored.md), [no-copy-survives](no-copy-survives.md) |
 | KB47 | mended | [check-passed-four-bad-nights](bugs/bug-check-passed-four-bad-nights.md) |
-| KB48 | open in part | [fresh-nights](fresh-nights.md), [mixed-nights](mixed-nights.md). The seeds that still fail are expected failures |
+| KB48 | open in part | [check-blamed-a-lock-on-a-kept-pulse](bugs/bug-check-blamed-a-lock-on-a-kept-pulse.md). Other false alarms are traced, and are expected failures: [wrong-sound-nights](wrong-sound-nights.md), [clock-nights](clock-nights.md) |
 | KB49 | open in part | `wrong-time` is mended: `clock_alarms_test.cpp`. Eight returns of a machine gave no gap, but at a latency of 2 s |
 | KB50 | mended | [wide-device-missed-a-clip](bugs/bug-wide-device-missed-a-clip.md) |
 | KB51 | open in part | PTP one way is mended. Two ends cannot see the rest: [network-test-tried-ptp-one-way](bugs/bug-network-test-tried-ptp-one-way.md) |
@@ -65,15 +65,15 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | KB58 | mended | [deploy-leaves-etcd-open](bugs/bug-deploy-leaves-etcd-open.md) |
 | KB59 | mended | [a-node-with-no-key-obeyed-anybody](bugs/bug-a-node-with-no-key-obeyed-anybody.md) |
 | KB60 | mended | [deploy-sends-tokens-in-the-clear](bugs/bug-deploy-sends-tokens-in-the-clear.md) |
-| KB61 | open | No fix was tried. That they break no promise [is not shown](test-review-9.md): [security-limits-tried](security-limits-tried.md) |
+| KB61 | open | No time. Reproduced in part, with expected failures. They do break promises: [untested-issues](untested-issues.md) |
 | KB62 | mended | [a-forged-osc-packet-muted-the-show](bugs/bug-a-forged-osc-packet-muted-the-show.md) |
 | KB63 | mended | [a-node-with-no-key-obeyed-anybody](bugs/bug-a-node-with-no-key-obeyed-anybody.md) |
 | KB64 | mended | [tokens-could-be-guessed-and-not-revoked](bugs/bug-tokens-could-be-guessed-and-not-revoked.md) |
 | KB65 | open in part | Mended for a retirement that the file records: [security-limits-tried](security-limits-tried.md) |
-| KB66 | open | No fix was tried. That they break no promise [is not shown](test-review-9.md): [security-limits-tried](security-limits-tried.md) |
-| KB67 | open | No fix was tried. That they break no promise [is not shown](test-review-9.md): [security-limits-tried](security-limits-tried.md) |
+| KB66 | open | No time. Reproduced in part, with expected failures. They do break promises: [untested-issues](untested-issues.md) |
+| KB67 | open | No time. Reproduced in part, with expected failures. They do break promises: [untested-issues](untested-issues.md) |
 | KB68 | mended | [local-users-trusted-each-other](bugs/bug-local-users-trusted-each-other.md) |
-| KB69 | open | No fix was tried. That they break no promise [is not shown](test-review-9.md): [security-limits-tried](security-limits-tried.md) |
+| KB69 | open | No time. That it breaks no promise [is not shown](test-review-9.md): [security-limits-tried](security-limits-tried.md) |
 | KB70 | open in part | Mended for versions that leave the rack alone: [label-kept-a-starting-rack-silent](bugs/bug-label-kept-a-starting-rack-silent.md) |
 | KB71 | open in part | [fresh-nights](fresh-nights.md). The seeds that still fail are expected failures |
 | KB72 | not reproduced | Its four seeds pass |
@@ -274,7 +274,7 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | `etcd-never-starts-with-debians-hosts-file` | mended | [etcd-and-debians-hosts-file](bugs/bug-etcd-and-debians-hosts-file.md) |
 | `a-service-without-tokens-refuses-the-crews-mute` | mended | It is meant, and now says what to do: [service-without-tokens-gave-no-remedy](bugs/bug-service-without-tokens-gave-no-remedy.md) |
 | `any-local-user-unmutes-by-osc` | mended | [any-local-user-unmuted-by-osc](bugs/bug-any-local-user-unmuted-by-osc.md) |
-| `leaderless-mute-misses-a-spare` | open in part | Mended unless the controller starts without a quorum: [a-standby-knew-only-its-file](bugs/bug-a-standby-knew-only-its-file.md) |
+| `leaderless-mute-misses-a-spare` | open in part | Mended unless no member of etcd answers as the controller starts: [a-standby-knew-only-its-file](bugs/bug-a-standby-knew-only-its-file.md), [a-controller-that-started-without-a-quorum-missed-spares](bugs/bug-a-controller-that-started-without-a-quorum-missed-spares.md) |
 | `leaderless-mute-lifts-itself-at-an-older-rack` | open | It needs the rack to be upgraded |
 | `returning-rack-plays-every-missed-scene` | mended | [starting-rack-played-every-missed-scene](bugs/bug-starting-rack-played-every-missed-scene.md) |
 | `files-new-route-ignores-its-delay` | mended | [new-route-had-a-dropped-routes-delay](bugs/bug-new-route-had-a-dropped-routes-delay.md) |
@@ -305,7 +305,7 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | `waiting-mute-misses-a-restarted-rack` | mended | [leaderless-mute-was-lifted](bugs/bug-leaderless-mute-was-lifted.md) |
 | `mute-as-quorum-goes-cannot-be-taken-back` | mended | [leaderless-mute-was-lifted](bugs/bug-leaderless-mute-was-lifted.md) |
 | `leaderless-mute-misses-added-outputs` | mended | [leaderless-mute-was-lifted](bugs/bug-leaderless-mute-was-lifted.md) |
-| `waiting-unmute-acts-again-over-a-later-mute` | open in part | A waiting mute still acts again: [leaderless-mute-was-lifted](bugs/bug-leaderless-mute-was-lifted.md) |
+| `waiting-unmute-acts-again-over-a-later-mute` | open in part | A waiting mute still acts again. A fix lost a later mute: [leaderless-mute-was-lifted](bugs/bug-leaderless-mute-was-lifted.md), [untested-issues](untested-issues.md) |
 | `waiting-unmute-blames-the-red-network` | mended | [waiting-unmute-blamed-a-network](bugs/bug-waiting-unmute-blamed-a-network.md) |
 | `unmute-after-a-revert-sounds-the-backup` | mended | [unmute-after-a-revert-sounds-the-backup](bugs/bug-unmute-after-a-revert-sounds-the-backup.md) |
 | `cut-off-controller-undoes-the-standbys-work` | mended | [leader-missed-a-takeover](bugs/bug-leader-missed-a-takeover.md) |
@@ -325,26 +325,50 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | `deploy-again-takes-the-standbys-changed-key` | mended | [an-earlier-key-file-undid-a-change](bugs/bug-an-earlier-key-file-undid-a-change.md) |
 | `deploy-again-brings-back-a-forgotten-key` | mended | [an-earlier-key-file-undid-a-change](bugs/bug-an-earlier-key-file-undid-a-change.md) |
 | `overlay-restart-loses-every-vote` | mended | [an-overlay-restart-lost-every-vote](bugs/bug-an-overlay-restart-lost-every-vote.md) |
-| `what-if-ignores-etcds-quorum` | open in part | It gains a note, and the verdict stays `protected`: [a-lost-member-of-etcd-went-unseen](bugs/bug-a-lost-member-of-etcd-went-unseen.md) |
+| `what-if-ignores-etcds-quorum` | open in part | Mended while a member is away. Two machines at once get only a note: [what-if-ignored-etcds-quorum](bugs/bug-what-if-ignored-etcds-quorum.md) |
 | `superseded-cue-plays-all-the-same` | mended | By undoing the fix that made it: [superseded-cue-played-all-the-same](bugs/bug-superseded-cue-played-all-the-same.md) |
 | `armed-edit-ignores-its-if-version` | open | Its fix was undone: [armed-edit-ignores-its-if-version](bugs/bug-armed-edit-ignores-its-if-version.md) |
 | `recall-undoes-a-revert` | open | Made by a fix, and kept on purpose: [stereo-route-was-half-on-its-backup](bugs/bug-stereo-route-was-half-on-its-backup.md) |
-| `revert-to-a-missing-input-cuts-the-sound` | open | No time: [backup-ignores-a-missing-input](bugs/bug-backup-ignores-a-missing-input.md) |
-| `nmos-narrower-stream-still-leaves-the-old` | open | No time: [nmos-narrower-stream-leaves-the-old-one-sounding](bugs/bug-nmos-narrower-stream-leaves-the-old-one-sounding.md) |
-| `recovered-backup-takes-over-late` | open | Made by the fix of KB81. No fix was tried: [takeover-on-a-segment-cost-the-lock](bugs/bug-takeover-on-a-segment-cost-the-lock.md) |
+| `revert-to-a-missing-input-cuts-the-sound` | open in part | Mended for a whole route: [revert-to-a-missing-input-cut-the-sound](bugs/bug-revert-to-a-missing-input-cut-the-sound.md) |
+| `nmos-narrower-stream-still-leaves-the-old` | mended | [nmos-narrower-stream-still-left-the-old](bugs/bug-nmos-narrower-stream-still-left-the-old.md) |
+| `recovered-backup-takes-over-late` | mended | [recovered-backup-took-over-late](bugs/bug-recovered-backup-took-over-late.md) |
 | `accept-cable-signal-kills-a-program` | open | Only the advice is corrected: [no-controller-no-accept-cable](bugs/bug-no-controller-no-accept-cable.md) |
-| `returning-rack-plays-its-old-source` | open | No time: [returning-rack-plays-its-old-source](bugs/bug-returning-rack-plays-its-old-source.md) |
+| `returning-rack-plays-its-old-source` | open in part | Mended if a controller reaches the rack first, and the swap was no apply: [returning-rack-plays-its-old-source](bugs/bug-returning-rack-plays-its-old-source.md) |
 | `added-standby-takes-itself-for-the-desk` | mended | [an-added-standby-took-itself-for-the-desk](bugs/bug-an-added-standby-took-itself-for-the-desk.md) |
 | `standbys-alarm-list-says-nobody-leads` | mended | [a-standby-said-that-nobody-leads](bugs/bug-a-standby-said-that-nobody-leads.md) |
-| `leaderless-mute-misses-a-rack-that-missed-an-apply` | open in part | Made by a fix. Mended for a rename, and not for a removal: [a-leaderless-mute-missed-a-renamed-rack](bugs/bug-a-leaderless-mute-missed-a-renamed-rack.md) |
+| `leaderless-mute-misses-a-rack-that-missed-an-apply` | mended | A removed rack is reached by a pattern, and not by its name: [a-leaderless-mute-missed-a-renamed-rack](bugs/bug-a-leaderless-mute-missed-a-renamed-rack.md) |
 | `leaderless-unmute-revives-an-old-mute` | mended | [an-unmute-revived-an-old-mute](bugs/bug-an-unmute-revived-an-old-mute.md) |
 | `waiting-unmute-supersedes-a-waiting-mute` | mended | [a-waiting-unmute-superseded-a-later-mute](bugs/bug-a-waiting-unmute-superseded-a-later-mute.md) |
-| `consoles-second-mute-abandons-the-first` | open in part | By reading, an unmute of another rack still ends its tries: [the-consoles-second-mute-ended-its-first](bugs/bug-the-consoles-second-mute-ended-its-first.md) |
+| `consoles-second-mute-abandons-the-first` | mended | [the-consoles-second-mute-ended-its-first](bugs/bug-the-consoles-second-mute-ended-its-first.md) |
 | `requests-for-an-unheard-rack-undo-the-standbys-work` | mended | [requests-for-an-unheard-rack-undid-later-work](bugs/bug-requests-for-an-unheard-rack-undid-later-work.md) |
 | `one-used-rack-keeps-a-new-plant-silent` | mended | [one-used-rack-kept-a-new-plant-silent](bugs/bug-one-used-rack-kept-a-new-plant-silent.md) |
 | `foreign-hiccup-fails-the-show-for-ever` | mended | By undoing the fix that made it: [foreign-hiccup-fails-the-show](bugs/bug-foreign-hiccup-fails-the-show.md) |
 | `unjoined-jack-backup-silences-the-pa` | mended | [unjoined-backup-silences-the-pa](bugs/bug-unjoined-backup-silences-the-pa.md) |
 | `waiting-unmute-lifts-a-later-mute-of-one-output` | mended | [a-waiting-unmute-superseded-a-later-mute](bugs/bug-a-waiting-unmute-superseded-a-later-mute.md) |
+| `spare-lacks-an-unsaved-mute` | open | One attempt failed: [spare-lacks-an-unsaved-mute](bugs/bug-spare-lacks-an-unsaved-mute.md) |
+| `paused-controller-replays-an-osc-mute` | mended | Made by a fix: [woken-controller-obeyed-an-old-osc-mute](bugs/bug-woken-controller-obeyed-an-old-osc-mute.md) |
+| `paused-leader-drops-osc-commands` | mended | Made by a fix: [woken-controller-obeyed-an-old-osc-mute](bugs/bug-woken-controller-obeyed-an-old-osc-mute.md) |
+| `foreign-name-reused-spoils-every-backup` | mended | [a-reused-foreign-name-spoiled-every-backup](bugs/bug-a-reused-foreign-name-spoiled-every-backup.md) |
+| `consoles-unmute-overtakes-its-gain` | mended | [the-consoles-unmute-overtook-its-gain](bugs/bug-the-consoles-unmute-overtook-its-gain.md) |
+| `gst-camera-moves-the-running-sound` | mended | Made by a fix: [camera-moved-another-pipelines-sound](bugs/bug-camera-moved-another-pipelines-sound.md) |
+| `deploy-after-swapped-names-swaps-the-racks` | mended | Made by a fix: [deploy-swapped-two-renamed-racks](bugs/bug-deploy-swapped-two-renamed-racks.md) |
+| `deploy-with-one-controller-less-abandons-the-store` | mended | [one-controller-less-abandoned-the-store](bugs/bug-one-controller-less-abandoned-the-store.md) |
+| `deploy-puts-both-grandmasters-on-one-machine` | mended | [deploy-put-two-grandmasters-together](bugs/bug-deploy-put-two-grandmasters-together.md) |
+| `soundcheck-from-another-box-moves-the-microphone` | mended | [soundcheck-moved-a-microphone](bugs/bug-soundcheck-moved-a-microphone.md) |
+| `reset-unmutes-a-renamed-or-returned-rack` | mended | [a-reset-lost-a-renamed-racks-mutes](bugs/bug-a-reset-lost-a-renamed-racks-mutes.md) |
+| `reset-moves-a-mute-to-another-rack` | mended | [a-reset-lost-a-renamed-racks-mutes](bugs/bug-a-reset-lost-a-renamed-racks-mutes.md) |
+| `restore-sounds-a-muted-feed-before-its-mute` | open in part | Not on a locked output, or at a rack that is told late: [restore-sounded-a-feed-before-its-mute](bugs/bug-restore-sounded-a-feed-before-its-mute.md) |
+| `unchanged-sheet-silences-a-route-under-a-pending-patch` | mended | [fresh-file-silenced-a-route-under-a-pending-patch](bugs/bug-fresh-file-silenced-a-route-under-a-pending-patch.md) |
+| `restore-gives-a-returning-rack-to-its-replaced-box` | mended | [restore-returned-a-rack-to-its-replaced-box](bugs/bug-restore-returned-a-rack-to-its-replaced-box.md) |
+| `unchanged-sheet-pins-the-delays` | mended | [unchanged-sheet-pinned-the-delays](bugs/bug-unchanged-sheet-pinned-the-delays.md) |
+| `making-a-rack-a-grandmaster-unmutes-it` | open in part | It is now refused while the rack has settings. Labels and alarms still go: [making-a-rack-a-grandmaster-unmuted-it](bugs/bug-making-a-rack-a-grandmaster-unmuted-it.md) |
+| `restore-cuts-the-output-of-a-later-stream` | open | One attempt failed: [restore-cuts-a-later-stream-early](bugs/bug-restore-cuts-a-later-stream-early.md) |
+| `same-sheet-again-takes-a-channel-label-back` | mended | [same-sheet-took-a-label-back](bugs/bug-same-sheet-took-a-label-back.md) |
+| `standby-that-is-put-back-is-lost` | mended | [a-standby-that-was-put-back-was-lost](bugs/bug-a-standby-that-was-put-back-was-lost.md) |
+| `earlier-recall-undoes-an-acknowledged-apply` | mended | [earlier-recall-undoes-a-later-apply](bugs/bug-earlier-recall-undoes-a-later-apply.md) |
+| `earlier-recall-undoes-a-devices-new-delay` | mended | [earlier-recall-undoes-a-later-apply](bugs/bug-earlier-recall-undoes-a-later-apply.md) |
+| `earlier-recall-silences-outputs-that-an-apply-adds` | mended | [earlier-recall-undoes-a-later-apply](bugs/bug-earlier-recall-undoes-a-later-apply.md) |
+| `stuck-apply-blocks-a-racks-patches` | open in part | Scenes, and the apply's own outputs, still wait: [stuck-apply-blocks-a-racks-patches](bugs/bug-stuck-apply-blocks-a-racks-patches.md) |
 
 ## Leads
 
@@ -352,18 +376,24 @@ None of these has a case. [The swarm's page](mixed-nights-traced.md) has its ope
 
 - [The checker's rule for names in a fork](bugs/bug-checker-read-a-name-by-the-other-side-of-a-fork.md) is laxer, with no planted violation and no second reader.
 - Two of 20 large lists of scenes, asked at once, got 503. Clearing the `output` alarm after a card is replaced may cost sound.
-- `--edits --stores --mixed` 611000060 passes at `91d422ea`, whose crew did more, and now leaves an apply pending.
 - With over 384 answers held, the oldest is given early, as `pending`. That may break N100.
 - The promise check's `day-sqlite known 881009` asks for a file that its rig was not started with.
 - After two boxes exchange nodes, one may take over 1 s to attach. After a swap of names, a restarted controller with no quorum mutes the wrong rack of `f7a7247f`.
-- A spare sounded despite its predecessor's unsaved mute. An unmute may not wait after a change of WAV or card inputs.
+- An unmute may not wait after a change of WAV or card inputs.
 - A guest's mute did not act at a controller that had missed a change of zones just before the quorum went.
 - A jump of a foreign stream's sequence number still costs video, or uneven packets, 100 ms.
 - A learnt latency may stick if it is changed back and the neighbours restart. A late program's backlog may hurt racks with a short latency.
-- A new etcd member's first start drops `ETCD_UNSUPPORTED_ARCH`, which may matter on ARM.
 - With bad stamps of 200 ns on transparent switches, clocks are locked for 62 to 84% of the time, against 85 to 91%.
-- With 85% of switches transparent, harsh nights broke `align` in 10 of about 250. Those runs were stopped unfinished, so a hang is not ruled out.
+- With 85% of switches transparent, harsh nights broke `align` in 7 of 250. None hung.
 - A delay of 600 ns one way and a takeover now leave some plants in `holdover`. Bad stamps on the last grandmaster break `align` in 14 nights of 24, against 9 on `f7a7247f`.
+- A restore that was sent just after a rack died held its patch for seconds, even with `--switched-off`. Four random days diverged after one.
+- After some backups of `f7a7247f` were restored, `show diff` of the crew's file showed one route changed.
+- After a reset with another `start`, an earlier backup is refused. A restore onto blank boxes leaves stopped WAV files looping.
+- An armed swap whose old stream is removed within milliseconds of its time is `acknowledged`, and silent.
+- On a standby with an old store, renaming an absent rack superseded its pending sheet and gain.
+- In 580001437 a withdrawal stays `refused`, though it ran at two racks whose disks were then lost.
+- In the promise check's `day-sqlite mixed 62`, a rack played at 8 ms when the show's latency was 5.
+- By reading: a revert while the backup sends zeros may succeed though the first source lacks an input. A controller asks etcd's survivors only once as it starts.
 - One native night of three with stops of 1.5 s broke `election`.
 
 These nights of the clocks are traced, and not mended:

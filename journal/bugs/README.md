@@ -122,6 +122,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-W8-gap-after-a-thaw](bug-W8-gap-after-a-thaw.md) | A thawed receiver played out of place, and then dropped packets |
 | [bug-W9-lock-lost-when-noise-ends](bug-W9-lock-lost-when-noise-ends.md) | The lock was lost for 15 s when noise ended |
 | [bug-a-bad-backup-source-saved-half-a-scene](bug-a-bad-backup-source-saved-half-a-scene.md) | A backup source that did not fit saved half a scene |
+| [bug-a-controller-that-started-without-a-quorum-missed-spares](bug-a-controller-that-started-without-a-quorum-missed-spares.md) | A controller that started while etcd had no quorum could not mute a spare |
 | [bug-a-dead-box-stops-the-mute](bug-a-dead-box-stops-the-mute.md) | Labels beside a dead box stopped every recall and every mute |
 | [bug-a-deployed-controllers-unit-never-started](bug-a-deployed-controllers-unit-never-started.md) | The unit that `deploy` writes for a controller could not start it |
 | [bug-a-forged-osc-packet-muted-the-show](bug-a-forged-osc-packet-muted-the-show.md) | A forged OSC packet muted the show |
@@ -131,13 +132,16 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-a-rehearsal-leaked-into-real-gear](bug-a-rehearsal-leaked-into-real-gear.md) | A rehearsal's addresses and latency reached real gear, by its store and by its export |
 | [bug-a-renamed-standby-was-lost](bug-a-renamed-standby-was-lost.md) | A renamed standby was "lost" once its file had no `was` |
 | [bug-a-reset-evicted-a-spare](bug-a-reset-evicted-a-spare.md) | A reset with other groups took a spare out of its place |
+| [bug-a-reset-lost-a-renamed-racks-mutes](bug-a-reset-lost-a-renamed-racks-mutes.md) | A reset lost a renamed rack's mutes, and moved card inputs |
 | [bug-a-reset-unmuted-outputs](bug-a-reset-unmuted-outputs.md) | `show reset` cleared mutes and gains |
 | [bug-a-restore-holds-up-a-mute](bug-a-restore-holds-up-a-mute.md) | A restore held up every other request, a mute too |
+| [bug-a-reused-foreign-name-spoiled-every-backup](bug-a-reused-foreign-name-spoiled-every-backup.md) | A foreign stream's name, given to one of ours, spoiled every backup |
 | [bug-a-second-controller-lost-the-log](bug-a-second-controller-lost-the-log.md) | Adding a second controller lost the log and a pending mute |
 | [bug-a-set-aside-show-named-the-plants-wavs](bug-a-set-aside-show-named-the-plants-wavs.md) | A set-aside show named WAV files that only the plant had |
 | [bug-a-silent-etcd-crashed-a-starting-controller](bug-a-silent-etcd-crashed-a-starting-controller.md) | A controller that started while etcd was silent crashed |
 | [bug-a-standby-knew-only-its-file](bug-a-standby-knew-only-its-file.md) | With no leader, a standby could not mute a spare, and neither a guest nor the console could mute |
 | [bug-a-standby-said-that-nobody-leads](bug-a-standby-said-that-nobody-leads.md) | A standby with its own store said that nobody leads |
+| [bug-a-standby-that-was-put-back-was-lost](bug-a-standby-that-was-put-back-was-lost.md) | A standby that was put back was called lost |
 | [bug-a-waiting-unmute-superseded-a-later-mute](bug-a-waiting-unmute-superseded-a-later-mute.md) | A waiting unmute superseded a later mute |
 | [bug-abandoned-changes-lock-out-the-mute](bug-abandoned-changes-lock-out-the-mute.md) | Changes whose clients had gone kept everybody else out |
 | [bug-abandoned-restore-unmuted-a-renamed-rack](bug-abandoned-restore-unmuted-a-renamed-rack.md) | An abandoned restore unmuted a rack that it renamed |
@@ -168,12 +172,14 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-an-unmute-revived-an-old-mute](bug-an-unmute-revived-an-old-mute.md) | An unmute with no leader silenced the rack's other outputs |
 | [bug-announcement-moves-a-playing-foreign-route](bug-announcement-moves-a-playing-foreign-route.md) | One SAP announcement moved a foreign route that was playing well |
 | [bug-another-box-answers-for-a-removal](bug-another-box-answers-for-a-removal.md) | Another box that had its name answered for a removed receiver |
+| [bug-another-show-blamed-the-controllers-cables](bug-another-show-blamed-the-controllers-cables.md) | A controller with another show's file or store blamed its own cables |
 | [bug-another-shows-file-took-the-plant](bug-another-shows-file-took-the-plant.md) | An empty store with another show's file took over a deployed plant |
 | [bug-any-local-user-unmuted-by-osc](bug-any-local-user-unmuted-by-osc.md) | Any user of the controller's machine could unmute by OSC |
 | [bug-apply-acknowledged-on-a-full-disk](bug-apply-acknowledged-on-a-full-disk.md) | An apply was acknowledged though a node in reach could not save it |
 | [bug-apply-cuts-an-idle-swap](bug-apply-cuts-an-idle-swap.md) | An apply removed an armed swap's stream without consent |
 | [bug-apply-did-not-wait-for-the-first-source](bug-apply-did-not-wait-for-the-first-source.md) | An apply that took the crew's backup away was acknowledged while the route was silent |
 | [bug-apply-drops-a-queued-save](bug-apply-drops-a-queued-save.md) | An apply made a receiver drop the whole of an earlier save |
+| [bug-apply-gave-way-to-an-earlier-cue](bug-apply-gave-way-to-an-earlier-cue.md) | An apply gave way to an armed change whose time had passed |
 | [bug-apply-lacks-its-routes](bug-apply-lacks-its-routes.md) | A file's routes never reached a receiver that was away while the store was lost |
 | [bug-apply-refuses-a-file-that-needs-its-latency-option](bug-apply-refuses-a-file-that-needs-its-latency-option.md) | `show apply --latency-ms` refused the file that the plant was running |
 | [bug-apply-retried-across-an-upgrade](bug-apply-retried-across-an-upgrade.md) | An apply that was retried across an upgrade was refused |
@@ -200,10 +206,12 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-burst-of-pictures-overflowed-a-buffer](bug-burst-of-pictures-overflowed-a-buffer.md) | An acknowledged route of video spoilt its neighbour's pictures |
 | [bug-bursts-behind-a-slow-trunk-were-refused](bug-bursts-behind-a-slow-trunk-were-refused.md) | Bursts that a slow trunk spreads out were refused |
 | [bug-busy-tap-never-plugged-in](bug-busy-tap-never-plugged-in.md) | A tap that was busy when first seen was never plugged in |
+| [bug-camera-moved-another-pipelines-sound](bug-camera-moved-another-pipelines-sound.md) | A camera moved the sound of another pipeline |
 | [bug-card-inputs-after-a-restart](bug-card-inputs-after-a-restart.md) | After an apply, a restart of a stage box put other microphones on its streams |
 | [bug-card-inputs-from-an-edited-file](bug-card-inputs-from-an-edited-file.md) | A box with only an edited file takes its card's inputs in that file's order |
 | [bug-catching-up-at-4-percent-is-silenced](bug-catching-up-at-4-percent-is-silenced.md) | An honest foreign sender that made up 300 ms at 4% was silenced |
 | [bug-cautious-slew-outlived-its-cause](bug-cautious-slew-outlived-its-cause.md) | A cautious slew went on after the estimate had become good |
+| [bug-check-blamed-a-lock-on-a-kept-pulse](bug-check-blamed-a-lock-on-a-kept-pulse.md) | The checker blamed a true lock on a pulse that a switch had kept |
 | [bug-check-blames-a-box-that-another-nodes-box-displaced](bug-check-blames-a-box-that-another-nodes-box-displaced.md) | The checker blamed a box whose place went to another node's box |
 | [bug-check-blames-a-replaced-box](bug-check-blames-a-replaced-box.md) | `check` held a replaced box to its spare's routes |
 | [bug-check-blames-a-spare-on-other-cables](bug-check-blames-a-spare-on-other-cables.md) | The checker blames a spare that is on another node's cables |
@@ -267,13 +275,17 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-deploy-again-destroys-a-changed-key](bug-deploy-again-destroys-a-changed-key.md) | Deploying again overwrote the only copy of the keys in use |
 | [bug-deploy-guesses-at-former-names](bug-deploy-guesses-at-former-names.md) | With no list of former names, `deploy` could give a rack another's box |
 | [bug-deploy-leaves-etcd-open](bug-deploy-leaves-etcd-open.md) | Anyone who reached a deployed etcd could patch the show |
+| [bug-deploy-put-two-grandmasters-together](bug-deploy-put-two-grandmasters-together.md) | `deploy` put both grandmasters on one machine |
 | [bug-deploy-reuses-a-boxs-name](bug-deploy-reuses-a-boxs-name.md) | Deploy gave a new rack the name and key of a renamed rack's box |
 | [bug-deploy-sends-tokens-in-the-clear](bug-deploy-sends-tokens-in-the-clear.md) | Tokens crossed the network in the clear |
+| [bug-deploy-swapped-two-renamed-racks](bug-deploy-swapped-two-renamed-racks.md) | `deploy` swapped two racks that had swapped names |
 | [bug-deposed-controller-answered-stale](bug-deposed-controller-answered-stale.md) | A controller that had been cut off gave old scenes, exports and backups with no warning |
 | [bug-doubt-of-a-file-is-forgotten](bug-doubt-of-a-file-is-forgotten.md) | A receiver forgot that its file's stream was another, and played it |
 | [bug-draft-wins-by-reporting-first](bug-draft-wins-by-reporting-first.md) | A draft replaced the show because its nodes reported first |
 | [bug-dropped-apply-acknowledged-with-a-spare](bug-dropped-apply-acknowledged-with-a-spare.md) | An apply that had been dropped was acknowledged, because a spare's followed it |
+| [bug-earlier-recall-undoes-a-later-apply](bug-earlier-recall-undoes-a-later-apply.md) | A change that was about to switch undid a later apply, backup or setting |
 | [bug-earlier-switches-gave-a-false-lock](bug-earlier-switches-gave-a-false-lock.md) | Switches of the earlier build gave a new device a false lock |
+| [bug-edit-of-a-wavs-unread-part-plays](bug-edit-of-a-wavs-unread-part-plays.md) | An edit of a long WAV plays, if its sender has yet to read that part |
 | [bug-edits-of-lasting-keys-are-ignored](bug-edits-of-lasting-keys-are-ignored.md) | Edits of `voter`, `voters`, `id`, `group` and a rehearsal's `wav` were acknowledged and ignored |
 | [bug-emergency-replace-needs-both-networks](bug-emergency-replace-needs-both-networks.md) | `box replace --emergency` never ended while one network was down |
 | [bug-empty-disk-sounds-a-muted-output](bug-empty-disk-sounds-a-muted-output.md) | A muted rack sounded at full level after it lost its disk |
@@ -320,6 +332,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-forgotten-recall-runs-at-a-new-rack](bug-forgotten-recall-runs-at-a-new-rack.md) | A recall that one receiver had forgotten ran again at a new one |
 | [bug-fork-export-lacked-its-patch](bug-fork-export-lacked-its-patch.md) | The export of a fork lacked the routes that had been patched by hand |
 | [bug-four-silences-went-unreported](bug-four-silences-went-unreported.md) | Four kinds of short silence went unreported, and one packet was reported for nothing |
+| [bug-fresh-file-silenced-a-route-under-a-pending-patch](bug-fresh-file-silenced-a-route-under-a-pending-patch.md) | A fresh sheet or backup made "no change", and silenced the PA |
 | [bug-fresh-key-file-shut-out-a-returning-box](bug-fresh-key-file-shut-out-a-returning-box.md) | A grandmaster with a fresh key file gave no time to a box that had been away |
 | [bug-frozen-route-hides-its-wait](bug-frozen-route-hides-its-wait.md) | A route that was frozen before its first packet left the freeze unreported |
 | [bug-full-audio-packet-stops-its-sender](bug-full-audio-packet-stops-its-sender.md) | A sender of full audio packets stopped when the latency changed |
@@ -397,6 +410,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-lost-store-lists-nothing](bug-lost-store-lists-nothing.md) | After a lost store, scenes, armed changes and routes were listed as not there |
 | [bug-lost-store-overloads-a-trunk](bug-lost-store-overloads-a-trunk.md) | After a lost store, a patch can overload a trunk that an unheard receiver is using |
 | [bug-lucky-filter-behind-a-long-trunk](bug-lucky-filter-behind-a-long-trunk.md) | The `lucky` filter gave no lock behind a long transparent trunk, and a false one under bad stamps |
+| [bug-making-a-rack-a-grandmaster-unmuted-it](bug-making-a-rack-a-grandmaster-unmuted-it.md) | Making a rack a grandmaster unmuted it |
 | [bug-mean-of-two-paths-widens-the-bound](bug-mean-of-two-paths-widens-the-bound.md) | Averaging two good paths widened the bound, and cost a long chain its lock |
 | [bug-misread-sound-files](bug-misread-sound-files.md) | Some sound files played as noise, or ended early |
 | [bug-missed-latency-echoes-for-ever](bug-missed-latency-echoes-for-ever.md) | A rack that missed a change of latency echoed until a controller told it |
@@ -420,8 +434,10 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-new-device-delay-misses-live-routes](bug-new-device-delay-misses-live-routes.md) | A device's new delay missed the crew's routes |
 | [bug-new-domain-steps-every-clock](bug-new-domain-steps-every-clock.md) | A new `ptp_domain` stepped every clock, and left a silence that was not reported |
 | [bug-new-election-steps-every-clock](bug-new-election-steps-every-clock.md) | A new `election` stepped every clock, and left a silence that was not reported |
+| [bug-new-etcd-member-lost-its-architecture](bug-new-etcd-member-lost-its-architecture.md) | A new member of etcd was started without `ETCD_UNSUPPORTED_ARCH` |
 | [bug-new-key-file-revived-a-retired-key](bug-new-key-file-revived-a-retired-key.md) | A new key file gave a box a retired key again |
 | [bug-new-keys-wait-for-an-absent-node](bug-new-keys-wait-for-an-absent-node.md) | A device that had lost its keys was silent for 1.2 s after each start of the controller |
+| [bug-new-leader-gave-a-rack-no-key](bug-new-leader-gave-a-rack-no-key.md) | A new leader never gave the key to a rack that had missed a retirement |
 | [bug-new-receiver-waited-for-a-renumbering](bug-new-receiver-waited-for-a-renumbering.md) | A receiver that was renumbered as it started stayed silent for 675 ms |
 | [bug-new-route-had-a-dropped-routes-delay](bug-new-route-had-a-dropped-routes-delay.md) | A file's new route played with the delay of a route that an earlier file had dropped |
 | [bug-new-stream-takes-a-second-uid](bug-new-stream-takes-a-second-uid.md) | A file that kept its `was` sent a new stream in place of one that had been added again |
@@ -445,6 +461,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-nmos-gave-a-wrong-source-port](bug-nmos-gave-a-wrong-source-port.md) | NMOS gave a native sender's port as 5004, and its packets came from another |
 | [bug-nmos-moved-stream-cannot-be-enabled-again](bug-nmos-moved-stream-cannot-be-enabled-again.md) | A receiver whose activation had followed a moved stream could not be enabled again |
 | [bug-nmos-narrower-stream-leaves-the-old-one-sounding](bug-nmos-narrower-stream-leaves-the-old-one-sounding.md) | An NMOS receiver that went from 8 channels to 2 left outputs 3 to 8 sounding |
+| [bug-nmos-narrower-stream-still-left-the-old](bug-nmos-narrower-stream-still-left-the-old.md) | A narrower NMOS stream left the old one sounding beyond a patch, or after an apply |
 | [bug-nmos-new-stereo-sdp-played-mono](bug-nmos-new-stereo-sdp-played-mono.md) | A stream that was made stereo while its NMOS receiver was disabled played mono |
 | [bug-nmos-old-sdp-describes-a-new-group](bug-nmos-old-sdp-describes-a-new-group.md) | An old SDP was taken to describe another sender's groups |
 | [bug-nmos-old-staged-after-leading-again](bug-nmos-old-staged-after-leading-again.md) | A controller that led again had its old NMOS `/staged` |
@@ -481,6 +498,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-older-take-over-undoes-a-later-one](bug-older-take-over-undoes-a-later-one.md) | An older take-over undid a later one |
 | [bug-one-box-in-two-places](bug-one-box-in-two-places.md) | An apply gave one spare two places |
 | [bug-one-controller-alone-knew](bug-one-controller-alone-knew.md) | Scheduled activations and the active scene were wrong after a change of store |
+| [bug-one-controller-less-abandoned-the-store](bug-one-controller-less-abandoned-the-store.md) | Deploying with one controller less abandoned the store |
 | [bug-one-empty-disk-locked-an-island](bug-one-empty-disk-locked-an-island.md) | One empty disk locked a whole island |
 | [bug-one-legs-ssrc-silences-both](bug-one-legs-ssrc-silences-both.md) | A foreign stream fell silent when one leg changed its SSRC |
 | [bug-one-old-disk-reverts-a-new-plant](bug-one-old-disk-reverts-a-new-plant.md) | One old disk took a new plant back to an old show |
@@ -511,6 +529,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-parts-keep-the-old-show-time](bug-parts-keep-the-old-show-time.md) | Programs, takes and files kept the old show time |
 | [bug-pending-removal-frees-a-trunk](bug-pending-removal-frees-a-trunk.md) | A pending removal's room on a trunk was given away |
 | [bug-pending-swap-hides-gaps](bug-pending-swap-hides-gaps.md) | While a swap was pending, the verdict ignored the route that was playing |
+| [bug-pending-was-told-before-it-was-stored](bug-pending-was-told-before-it-was-stored.md) | `pending` was told before the store had the request |
 | [bug-pi-locks-on-wild-stamps](bug-pi-locks-on-wild-stamps.md) | Under the PI servo, wild stamps from power-up gave a false lock |
 | [bug-pi-servo-coasts-through-bad-stamps](bug-pi-servo-coasts-through-bad-stamps.md) | The PI servo locked a microsecond out when bad stamps ended |
 | [bug-pi-servo-jumps-to-a-bad-stamp](bug-pi-servo-jumps-to-a-bad-stamp.md) | The PI servo jumped to a bad stamp, and said locked |
@@ -541,12 +560,14 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-recording-revives-a-retired-key](bug-recording-revives-a-retired-key.md) | A recording, or a lost store, made a retired key work again |
 | [bug-recording-wraps-at-4-gib](bug-recording-wraps-at-4-gib.md) | A recording over 4 GiB had a wrong length |
 | [bug-recovered-apply-overwrites-a-later-cue](bug-recovered-apply-overwrites-a-later-cue.md) | An apply that came back with the show replaced a cue that had switched after it |
+| [bug-recovered-backup-took-over-late](bug-recovered-backup-took-over-late.md) | A backup whose stamps had just recovered took over late |
 | [bug-refusals-bring-back-an-old-apply](bug-refusals-bring-back-an-old-apply.md) | After many refusals and a lost store, an old apply overwrote a later patch |
 | [bug-refusals-that-were-lost-slow-or-false](bug-refusals-that-were-lost-slow-or-false.md) | Refusals that were lost, slow or false |
 | [bug-refused-apply-ran-from-another-store](bug-refused-apply-ran-from-another-store.md) | An apply that one store refused was run by another |
 | [bug-refused-box-replace-takes-effect](bug-refused-box-replace-takes-effect.md) | A refused `box replace` took effect later |
 | [bug-refused-name-plays](bug-refused-name-plays.md) | A patch that was refused for an unknown receiver played once a receiver had that name |
 | [bug-refused-patch-plays-while-its-keepers-are-away](bug-refused-patch-plays-while-its-keepers-are-away.md) | A refused patch played after a lost store |
+| [bug-refused-save-took-effect](bug-refused-save-took-effect.md) | A refused save took effect |
 | [bug-rehearsal-deletes-unmarked-disks](bug-rehearsal-deletes-unmarked-disks.md) | `--out` deleted disks that a run with no `--out` had kept |
 | [bug-relative-retry-has-no-outcome](bug-relative-retry-has-no-outcome.md) | The retry of a refused command with a relative time printed no outcome |
 | [bug-relative-retry-refused-while-unheard](bug-relative-retry-refused-while-unheard.md) | A retry for a relative time took a new time, and was then refused though the change fired |
@@ -582,13 +603,16 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-restart-drops-the-route-under-a-pending-swap](bug-restart-drops-the-route-under-a-pending-swap.md) | A receiver that restarted during a pending swap lost its acknowledged route |
 | [bug-restarted-controller-splits-a-scene](bug-restarted-controller-splits-a-scene.md) | An overdue scene split when the only controller restarted |
 | [bug-restarted-rack-sticks-to-the-standby](bug-restarted-rack-sticks-to-the-standby.md) | A restarted rack reported only to a controller that stood by |
+| [bug-restore-cuts-a-later-stream-early](bug-restore-cuts-a-later-stream-early.md) | A restore silences a later stream before its routes switch |
 | [bug-restore-ended-before-its-removal](bug-restore-ended-before-its-removal.md) | A restore was acknowledged while a rack that it removed played on |
 | [bug-restore-forgot-the-spare](bug-restore-forgot-the-spare.md) | A restore onto blank boxes waited for a dead box, and left its spare silent |
 | [bug-restore-forgot-used-renames](bug-restore-forgot-used-renames.md) | After a restore, the crew's own file exchanged two racks' sound |
 | [bug-restore-left-the-wrong-microphone](bug-restore-left-the-wrong-microphone.md) | A restore said "no change", and left the wrong microphone on the PA |
 | [bug-restore-lost-a-latin-1-scene](bug-restore-lost-a-latin-1-scene.md) | A restore lost scenes whose names were not UTF-8 |
 | [bug-restore-pointed-wavs-at-the-old-folder](bug-restore-pointed-wavs-at-the-old-folder.md) | A restore on another laptop silenced the WAV streams |
+| [bug-restore-returned-a-rack-to-its-replaced-box](bug-restore-returned-a-rack-to-its-replaced-box.md) | A restore brought a removed rack back on a box that had been replaced |
 | [bug-restore-silenced-a-senders-spare](bug-restore-silenced-a-senders-spare.md) | A restore silenced a sender's spare that had addresses of its own |
+| [bug-restore-sounded-a-feed-before-its-mute](bug-restore-sounded-a-feed-before-its-mute.md) | A restore brought a loud file back before the mute that went with it |
 | [bug-retried-sheet-listed-changes](bug-retried-sheet-listed-changes.md) | A sheet that was sent again listed a change, said "acknowledged", and did not make it |
 | [bug-retries-across-the-upgrade-from-1477d47](bug-retries-across-the-upgrade-from-1477d47.md) | After an upgrade from 1477d47, the retry of an apply was refused, and that of a scene's save took effect again |
 | [bug-retries-after-a-lost-store](bug-retries-after-a-lost-store.md) | Two retries got wrong answers after a lost store |
@@ -604,6 +628,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-reused-id-is-refused-too-soon](bug-reused-id-is-refused-too-soon.md) | A reused id was refused before any device had saved that |
 | [bug-reused-id-refusal-is-not-kept](bug-reused-id-refusal-is-not-kept.md) | A patch that was refused for a reused id played after a lost store |
 | [bug-reused-name-between-two-files](bug-reused-name-between-two-files.md) | A reused name played the wrong stream where both ends had that name |
+| [bug-revert-to-a-missing-input-cut-the-sound](bug-revert-to-a-missing-input-cut-the-sound.md) | A revert to a source that still lacked an input cut the sound |
 | [bug-rig-box-is-silent-after-a-night-with-other-files](bug-rig-box-is-silent-after-a-night-with-other-files.md) | In a rig, a box with an empty disk was silent after a night that had named another file |
 | [bug-rig-forgot-its-spares](bug-rig-forgot-its-spares.md) | In the rig, a node whose box had been replaced was silent on every later night |
 | [bug-rig-is-silent-after-a-standby-is-added](bug-rig-is-silent-after-a-standby-is-added.md) | Tomorrow's rig was silent after an apply had added a standby controller |
@@ -615,6 +640,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-route-begins-between-two-renumberings](bug-route-begins-between-two-renumberings.md) | A route that began between its two ends' renumberings lost its first packets |
 | [bug-route-wider-than-the-card-had-no-meters](bug-route-wider-than-the-card-had-no-meters.md) | A route that was wider than the sound card had no meters |
 | [bug-same-file-undid-a-restore](bug-same-file-undid-a-restore.md) | After a restore, the crew's unchanged file sounded a removed route and deleted labels |
+| [bug-same-sheet-took-a-label-back](bug-same-sheet-took-a-label-back.md) | Each import of one sheet flipped a channel's label |
 | [bug-sap-name-plays-own-stream](bug-sap-name-plays-own-stream.md) | `route add NAME --sap` played the show's own stream of that name |
 | [bug-sap-retry-exits-refused](bug-sap-retry-exits-refused.md) | The retry of an acknowledged `route add --sap` exited as refused |
 | [bug-sap-retry-refused-across-an-upgrade](bug-sap-retry-refused-across-an-upgrade.md) | The retry of `route add --sap` was refused after an upgrade, though its route played |
@@ -650,13 +676,16 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-slow-syncs-broke-lockstep](bug-slow-syncs-broke-lockstep.md) | A busy disk changed the verdict of a run in lockstep |
 | [bug-small-delays-hide-in-default-cables](bug-small-delays-hide-in-default-cables.md) | Small delays one way hid in the allowances for cables, and added up to a false lock |
 | [bug-snapshot-reads-a-bad-flag](bug-snapshot-reads-a-bad-flag.md) | A snapshot from another build could put any byte in a flag |
+| [bug-soundcheck-moved-a-microphone](bug-soundcheck-moved-a-microphone.md) | A virtual soundcheck moved a microphone |
 | [bug-sounding-backup-was-removed-unasked](bug-sounding-backup-was-removed-unasked.md) | An apply removed a sounding backup unasked, while a swap waited |
+| [bug-spare-lacks-an-unsaved-mute](bug-spare-lacks-an-unsaved-mute.md) | A spare sounds although its predecessor held an unsaved mute |
 | [bug-spare-wipes-the-kept-store](bug-spare-wipes-the-kept-store.md) | A spare that a laptop placed wiped the kept store's table |
 | [bug-stale-preview-undid-newer-work](bug-stale-preview-undid-newer-work.md) | "Restore now" undid work that its preview had not shown |
 | [bug-stall-across-a-kill-fails-the-real-stamps-test](bug-stall-across-a-kill-fails-the-real-stamps-test.md) | A stall across a scripted power cut failed the test of real stamps |
 | [bug-stall-selects-a-recorders-backup](bug-stall-selects-a-recorders-backup.md) | A short stall put a recorder on its backup source, though it lost nothing |
 | [bug-stalled-show-log](bug-stalled-show-log.md) | A stalled disk under the show log stopped the API |
 | [bug-standby-answers-for-itself](bug-standby-answers-for-itself.md) | A standby refused orders, and said that nodes do not exist |
+| [bug-standby-kept-the-show-on-a-retired-key](bug-standby-kept-the-show-on-a-retired-key.md) | A standby kept the show on a retired key |
 | [bug-starting-rack-played-a-stale-scene](bug-starting-rack-played-a-stale-scene.md) | A starting rack played a stale scene while an earlier recall waited for a rack that was off |
 | [bug-starting-rack-played-every-missed-scene](bug-starting-rack-played-every-missed-scene.md) | A rack that started with the controller played every scene that it had missed |
 | [bug-starting-rack-sounded-a-swaps-old-route](bug-starting-rack-sounded-a-swaps-old-route.md) | A rack that started amid a swap sounded the old route for a moment |
@@ -670,6 +699,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-store-revives-a-route-that-has-given-way](bug-store-revives-a-route-that-has-given-way.md) | The store brought back a route that had given way |
 | [bug-stored-settings-outlive-an-upgrade](bug-stored-settings-outlive-an-upgrade.md) | Settings that an earlier build had stored held no cable to its length |
 | [bug-streams-without-tags](bug-streams-without-tags.md) | Some packets had no tags: a guest was played, or the real sender was not |
+| [bug-stuck-apply-blocks-a-racks-patches](bug-stuck-apply-blocks-a-racks-patches.md) | An apply that waited for its keepers stopped every patch and gain of a rack |
 | [bug-superseded-apply-leaves-its-patch](bug-superseded-apply-leaves-its-patch.md) | An apply that had given way still took a route from its receiver |
 | [bug-superseded-at-a-removed-receiver](bug-superseded-at-a-removed-receiver.md) | A superseded recall became acknowledged |
 | [bug-superseded-cue-played-all-the-same](bug-superseded-cue-played-all-the-same.md) | A cue that "did not switch" played on, as a route that no list showed |
@@ -700,7 +730,9 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-thawed-leader-answers](bug-thawed-leader-answers.md) | A deposed leader that was resumed listed old routes, and overwrote the NMOS registry |
 | [bug-thawed-sender-overflowed-a-port](bug-thawed-sender-overflowed-a-port.md) | A thawed sender knocked packets out of another's stream |
 | [bug-the-console-misled](bug-the-console-misled.md) | The console misled in eleven small ways |
+| [bug-the-consoles-new-request-was-taken-for-a-retry](bug-the-consoles-new-request-was-taken-for-a-retry.md) | After a lost store, the console's next change waited for the keepers |
 | [bug-the-consoles-second-mute-ended-its-first](bug-the-consoles-second-mute-ended-its-first.md) | With no leader, the console's second mute ended its first |
+| [bug-the-consoles-unmute-overtook-its-gain](bug-the-consoles-unmute-overtook-its-gain.md) | The console's unmute overtook the gain before it |
 | [bug-the-show-log-called-a-hidden-fault-over](bug-the-show-log-called-a-hidden-fault-over.md) | The show log called a fault over while it lasted, and never ended others |
 | [bug-the-wrong-show-was-set-aside](bug-the-wrong-show-was-set-aside.md) | `show keep` and `show reset` exported the wrong show |
 | [bug-tidied-was-swaps-the-disks](bug-tidied-was-swaps-the-disks.md) | Deleting a renumbering's `was` lines gives a rack its neighbour's disk |
@@ -717,10 +749,13 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-two-false-holdovers](bug-two-false-holdovers.md) | Two clocks said holdover while over a sample out |
 | [bug-two-gst-sources-shred-one-output](bug-two-gst-sources-shred-one-output.md) | Two GStreamer sources on one output each lost half of its sound |
 | [bug-two-nights-with-edits-and-latencies](bug-two-nights-with-edits-and-latencies.md) | Two nights of `--edits --latency --armed` |
+| [bug-two-routes-overlapped-as-a-box-changed-places](bug-two-routes-overlapped-as-a-box-changed-places.md) | Two routes overlapped as a box changed its place |
+| [bug-two-stores-gave-one-retry-two-outcomes](bug-two-stores-gave-one-retry-two-outcomes.md) | Two stores gave one retry two outcomes |
 | [bug-typo-stops-a-controller-on-etcd](bug-typo-stops-a-controller-on-etcd.md) | A typo in the show file stopped a controller on etcd |
 | [bug-typo-stops-a-controller](bug-typo-stops-a-controller.md) | A typo in the show file stopped a controller whose store was good |
 | [bug-unavailable-exits-as-refused](bug-unavailable-exits-as-refused.md) | A change that found no controller exited as refused |
 | [bug-unaware-switches-echo-in-the-rig](bug-unaware-switches-echo-in-the-rig.md) | In the rig, outputs behind unaware switches echoed with no fault |
+| [bug-unchanged-sheet-pinned-the-delays](bug-unchanged-sheet-pinned-the-delays.md) | An unchanged sheet kept a device's next delay from the crew's routes |
 | [bug-unchanged-sheet-swapped-a-foreign-stream](bug-unchanged-sheet-swapped-a-foreign-stream.md) | An unchanged sheet put another guest's stream on an output |
 | [bug-undated-edit-follows-a-cue](bug-undated-edit-follows-a-cue.md) | An edit that was taken before the controller knew the time came after a later armed change (partly open) |
 | [bug-undescribed-network-hides-a-delay](bug-undescribed-network-hides-a-delay.md) | Behind undescribed transparent clocks, a delay from power-up gave a false lock |
@@ -743,6 +778,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-upgraded-command-hid-why-it-failed](bug-upgraded-command-hid-why-it-failed.md) | An upgraded command said that a running plant was down |
 | [bug-voter-loses-its-vote-with-a-card](bug-voter-loses-its-vote-with-a-card.md) | A native voter lost its vote with one network card |
 | [bug-wait-blinds-an-older-controller](bug-wait-blinds-an-older-controller.md) | A rack that had waited for its table could not be muted by an older controller |
+| [bug-wait-named-an-undescribed-stream](bug-wait-named-an-undescribed-stream.md) | The evidence of a wait named a stream that it had not described |
 | [bug-waiting-delay-undoes-a-cue](bug-waiting-delay-undoes-a-cue.md) | A delay that waited for its sample undid an armed patch that had fired meanwhile |
 | [bug-waiting-refusal-has-no-record](bug-waiting-refusal-has-no-record.md) | A refusal that waited through a change of leader was missing from the evidence |
 | [bug-waiting-route-falls-silent](bug-waiting-route-falls-silent.md) | An old route that waited for its successor fell silent at an apply |
@@ -751,6 +787,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-what-if-forgets-an-outgoing-route](bug-what-if-forgets-an-outgoing-route.md) | `what-if` forgot the route that played behind a pending patch |
 | [bug-what-if-forgot-armed-changes](bug-what-if-forgot-armed-changes.md) | `what-if` called a cut safe though an armed change needed that box |
 | [bug-what-if-gives-a-controller-its-own-cables](bug-what-if-gives-a-controller-its-own-cables.md) | `what-if` gave a controller cables of its own, though it ran on the desk |
+| [bug-what-if-ignored-etcds-quorum](bug-what-if-ignored-etcds-quorum.md) | `what-if` said `protected` of a machine that might hold etcd's quorum |
 | [bug-what-if-missed-a-change-just-armed](bug-what-if-missed-a-change-just-armed.md) | `what-if` missed a change that had just been armed |
 | [bug-wide-device-missed-a-clip](bug-wide-device-missed-a-clip.md) | A device with over 128 channels could miss a short clip |
 | [bug-wide-route-never-fails-over](bug-wide-route-never-fails-over.md) | A route that was wider than its sound card never stayed on its backup |
@@ -760,3 +797,4 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-withdrawal-refused-where-nothing-was-armed](bug-withdrawal-refused-where-nothing-was-armed.md) | An acknowledged withdrawal became superseded |
 | [bug-withdrawal-says-an-unarmed-receiver-switched](bug-withdrawal-says-an-unarmed-receiver-switched.md) | A withdrawal said that a receiver had switched, though it never had the cue |
 | [bug-withdrawal-unnamed-without-show-time](bug-withdrawal-unnamed-without-show-time.md) | A withdrawal did not name a receiver that had switched |
+| [bug-woken-controller-obeyed-an-old-osc-mute](bug-woken-controller-obeyed-an-old-osc-mute.md) | A controller that woke obeyed an old OSC mute |
