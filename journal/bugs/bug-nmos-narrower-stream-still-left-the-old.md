@@ -8,6 +8,6 @@
 
 **Fix.** All of that width is searched for outputs that still have the activation's channels. A part that its own receiver has activated since is spared. The width is kept while the stream is the same one.
 
-**Cost.** The listing does not say who patched an output. So a route of the crew's goes too, if it put the very same channels back on the same outputs.
+**Cost.** The listing does not say who patched an output. So a route of the crew's goes too, if it put the very same channels back on the same outputs. So the wider search [was undone](bug-nmos-narrower-stream-removed-the-crews-route.md), and only the case of the apply is mended.
 
 **Test.** `test_a_narrower_stream_ends_the_one_before_*`, and `test_a_narrower_stream_spares_the_rest_*`.

@@ -100,15 +100,11 @@ control::Feeds Connections::left_over(const Activation& activation, const contro
   const std::optional<media::Route> whole = whole_route_feeding(terminal);
   if (edit.verb != control::Verb::add || !whole || whole->output != terminal.index) return {};
   const int first = edit.output + edit.channels.value_or(1);
-  const int end = std::min<int>(edit.output + channels_patched(terminal.node, edit.output),
-                                service_.show.nodes[terminal.node].outputs);
+  const int end = edit.output + std::min<int>(whole->channels, channels_patched(terminal.node, edit.output));
   if (first >= end) return {};
   control::Feeds feeds = control::within(
       feeds_at_its_time(activation), {static_cast<media::OutputId>(first), static_cast<std::uint16_t>(end - first)});
   std::erase_if(feeds, [&](const control::Feed& it) {
-    // Beyond another patch it is listed as a neighbour's, whose client may have activated it since.
-    const std::optional<media::Route> its = whole_route_feeding(catalogue_.receiver(terminal.node, it.outputs.first));
-    if (its && its->output != whole->output && channels_patched(terminal.node, its->output) > 0) return true;
     return it.stream != whole->stream.id || it.first_channel - it.outputs.first != whole->first_channel - whole->output;
   });
   // The other activations of its salvo are not in the listing yet.
