@@ -215,6 +215,7 @@ export interface Request {
 }
 
 export interface Reply {
+  ticket?: string;
   id: string;
   outcome: string;
   reason: string;

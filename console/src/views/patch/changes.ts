@@ -112,6 +112,8 @@ interface Open {
   accepted: boolean;
   /** It runs only under the leader's present one, so no late copy can. One from before it was made would mark it as a retry. */
   ticket?: string;
+  /** The leader's ticket when it last accepted it. While that stands, the leader has not forgotten it. */
+  acceptedUnder?: string;
   /** The controller's last answer was that it cannot take it yet. */
   isPutOff?: boolean;
   /** Told with its acknowledgement. */
@@ -124,12 +126,15 @@ const open: Open[] = [];
 const isApply = ({ path }: Change) => /^\/(show|sheet|restore|labels|streams\/.*)$/.test(path);
 const mayTouchAny = (change: Change) => change.path.startsWith("/scenes/") || isApply(change);
 const isMute = ({ label }: Change) => label.startsWith("Mute");
+const isInaudible = ({ label, path, touches }: Change) =>
+  /^(Watch|Unwatch|Lock|Unlock) /.test(label) || path === "/labels" || (path.startsWith("/scenes/") && !touches);
 const reachOf = (change: Change) => change.sets ?? change.touches ?? (mayTouchAny(change) ? [anyOutputs] : []);
 
-/** `one` is the earlier. A mute waits only for unmutes. */
+/** `one` is the earlier. A mute waits only for unmutes, and an unmute only for what changes the sound. */
 function orderMatters(one: Change, other: Change) {
   if ((isMute(other) || other.isLeaderless) && one.queue !== other.queue) return false;
   if (isMute(one) && isMute(other)) return false;
+  if (other.queue === "mutes" && isInaudible(one)) return false;
   return reachOf(one).some((it) => reachOf(other).some((its) => overlap(it, its)));
 }
 
@@ -139,10 +144,8 @@ const ahead = (mine: Open) => open.slice(0, open.indexOf(mine)).filter(({ change
 const mustWait = (mine: Open) =>
   ahead(mine).some((it) => !it.accepted && !(it.isPutOff && (isApply(it.change) || isApply(mine.change))));
 
-/** True of an unmute that waits for a gain or a patch, and so makes a later mute wait for that too. */
-const holdsUpAMute = (mine: Open) =>
-  ahead(mine).every((it) => it.accepted || it.change.queue !== "mutes") &&
-  open.some((it) => isMute(it.change) && ahead(it).includes(mine));
+/** True of an unmute that a later mute waits for. It must not wait for anything itself. */
+const holdsUpAMute = (mine: Open) => open.some((it) => isMute(it.change) && ahead(it).includes(mine));
 
 /** The controller takes changes in the order in which they reach it, so a later one must not get there first. */
 async function awaitTurn(mine: Open) {
@@ -179,23 +182,25 @@ async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>)
       await onAccepted?.(reply);
       onAccepted = undefined;
       mine.accepted = true;
+      mine.acceptedUnder = reply.ticket;
       report(reply.outcome, [reply.reason, reply.outcome === "pending" ? "" : mine.note].filter(Boolean).join(", "));
       if (reply.outcome !== "pending") return;
     } catch (error) {
       if (error instanceof Refusal && error.status !== 503 && error.status !== 307)
         return report("not acknowledged", error.message);
       const before = mine.ticket;
-      if (error instanceof Refusal) mine.ticket = error.ticket ?? before;
-      if (mine.ticket && !before) {
-        for (const each of ahead(mine)) each.accepted &&= each.ticket === mine.ticket;
-        continue;
-      }
+      const present = error instanceof Refusal ? error.ticket : undefined;
+      mine.ticket = present ?? before;
+      for (const each of ahead(mine)) each.accepted &&= !!present && each.acceptedUnder === present;
+      if (present && !before) continue;
+      // Its ticket was good, so the leader may put it off for a long time.
+      if (present && present === before && holdsUpAMute(mine)) return report("not acknowledged", "a later mute overtook it");
       // With no leader nothing is accepted, so a mute must make way for the next, and an unmute must not linger.
       const isOvertaken = open.some((it) => it.change.isLeaderless && ahead(it).includes(mine));
       const wasSent = error instanceof Refusal && error.message.startsWith("no controller is known to lead");
       if (isOvertaken || (wasSent && mine.change.isLeaderless && !isMute(mine.change)))
         return report("not acknowledged", (error as Error).message);
-      for (const each of [...ahead(mine), mine]) each.accepted = false;
+      mine.accepted = false;
       mine.isPutOff = error instanceof Refusal && error.status === 503;
       const why = wasSent || (mine.isPutOff && isApply(mine.change)) ? (error as Refusal).message : "the controller is not answering";
       report("pending", `${why}; it will be sent again`);
