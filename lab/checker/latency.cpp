@@ -153,7 +153,13 @@ std::optional<LatencyJudge::Known> LatencyJudge::known_to(NodeId node, TrueTime 
   const std::vector<const Request*>& applies = context_.requests.applies();
   const auto led = [&](const Request* it) { return context_.lineage.find(it->version)->led; };
   const auto last = std::find_if(applies.rbegin(), applies.rend(), [&](const Request* it) {
-    return led(it) <= at && (!it->is_retry() || it->accepted <= led(it));
+    const auto was_given_the_sample = [&](const Request* earlier) {
+      return earlier->version == it->version && earlier->accepted < it->accepted && earlier->is_acknowledged() &&
+             earlier->reply.stamp;
+    };
+    if (led(it) > at) return false;
+    if (!it->is_retry()) return true;
+    return it->accepted <= led(it) && (it->reply.stamp || std::ranges::none_of(applies, was_given_the_sample));
   });
   if (latencies.size() == 1) {
     // A controller that has lost every copy of the show changes from its own file's latency, which may be any.

@@ -9,7 +9,8 @@ using evidence::VersionId;
 bool Lineage::concerns(const evidence::Record& record) {
   return holds_alternative<evidence::Leads>(record.fact) || holds_alternative<evidence::Descends>(record.fact) ||
          holds_alternative<evidence::Born>(record.fact) || holds_alternative<evidence::FedFrom>(record.fact) ||
-         holds_alternative<evidence::Labelled>(record.fact) || holds_alternative<evidence::Confirmed>(record.fact);
+         holds_alternative<evidence::Labelled>(record.fact) || holds_alternative<evidence::Confirmed>(record.fact) ||
+         holds_alternative<evidence::Requested>(record.fact);
 }
 
 void Lineage::hear(std::optional<NodeId> controller, const evidence::Record& record, const History& history) {
@@ -22,6 +23,10 @@ void Lineage::hear(std::optional<NodeId> controller, const evidence::Record& rec
   if (const auto* it = std::get_if<evidence::Labelled>(&record.fact); it && it->version != 0)
     versions_[it->version].labels[{it->owner, it->is_output, it->index}] = it->text;
   if (const auto* it = std::get_if<evidence::Confirmed>(&record.fact)) confirmations_.emplace(record.at, it->version);
+  if (const auto* it = std::get_if<evidence::Requested>(&record.fact); it && controller) {
+    if (const auto& terms = terms_[*controller]; !terms.empty() && end_of(terms.back().first) >= record.at)
+      taken_under_[{it->request, record.at}].insert(terms.back().second);
+  }
   const auto* leads = std::get_if<evidence::Leads>(&record.fact);
   if (!leads) return;
 
@@ -81,6 +86,11 @@ const Lineage::Version* Lineage::parent_of(const Version& version) const {
 bool Lineage::includes(VersionId version, VersionId other) const {
   const Version* known = find(version);
   return other == 0 || other == version || (known && known->ancestors.contains(other));
+}
+
+std::set<VersionId> Lineage::taken_under(evidence::NameKey request, TrueTime at) const {
+  const auto found = taken_under_.find({request, at});
+  return found == taken_under_.end() ? std::set<VersionId>{} : found->second;
 }
 
 Spans Lineage::times_with(VersionId version) const {

@@ -60,6 +60,9 @@ class Lineage {
   const std::map<TrueTime, evidence::VersionId>& latest() const { return latest_; }
   evidence::VersionId latest_at(TrueTime at) const { return std::prev(latest_.upper_bound(at))->second; }
 
+  /// The version of each leader that took `request` at that instant.
+  std::set<evidence::VersionId> taken_under(evidence::NameKey request, TrueTime at) const;
+
   /// Whether the next version to be taken up after `at` was fetched from the nodes: by `now`, or by a store with no
   /// show.
   bool was_behind(TrueTime at, TrueTime now) const;
@@ -83,6 +86,7 @@ class Lineage {
   std::vector<const Version*> all_;
   std::map<NodeId, std::vector<std::pair<Span, evidence::VersionId>>> terms_;  ///< by controller
   std::map<TrueTime, evidence::VersionId> latest_{{TrueTime{-kForever}, 0}};
+  std::map<std::pair<evidence::NameKey, TrueTime>, std::set<evidence::VersionId>> taken_under_;
   std::vector<TrueTime> takeovers_;
   std::multimap<TrueTime, evidence::VersionId> confirmations_;
 };

@@ -42,9 +42,10 @@ std::vector<NameKey> versions_for(const CheckContext& context, const Request& re
       versions.push_back(version->show);
   }
   // The two sides of a fork have no order, so a leader goes by its own side's names. An ancestor's are still wrong.
-  const evidence::VersionId own = context.lineage.latest_at(request.accepted);
-  if (settled && !context.lineage.includes(settled->id, own) && !context.lineage.includes(own, settled->id))
-    versions.push_back(context.lineage.show_of(own));
+  for (const evidence::VersionId own : context.lineage.taken_under(request.head.request, request.accepted)) {
+    if (settled && !context.lineage.includes(settled->id, own) && !context.lineage.includes(own, settled->id))
+      versions.push_back(context.lineage.show_of(own));
+  }
   return versions;
 }
 

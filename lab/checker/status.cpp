@@ -156,16 +156,20 @@ std::vector<bool> StatusJudge::parts_that_know_the_voters(const Moment& moment, 
   return knowing;
 }
 
-// A clock keeps its leader's last pulse, and passes it on over a path that has only since come back.
+// A boundary clock keeps its leader's last pulse, and passes it on over a path that has only since come back.
 void StatusJudge::note_pulses(const Moment& moment) {
   const Parts& parts = moment.reach.usable();
   std::vector<TrueTime> latest(parts.size());
   for (NodeId node = 0; node < parts.size(); ++node) {
-    if (!moment.reach.has_power(node)) continue;
-    const TrueTime own = moment.reach.may_hear_grandmaster(node) ? moment.until : devices_[node].latest_pulse;
-    latest[parts[node]] = std::max(latest[parts[node]], own);
+    TrueTime& own = devices_[node].latest_pulse;
+    if (moment.reach.may_hear_grandmaster(node)) own = moment.until;
+    if (!moment.reach.has_power(node)) own = {};
+    const show::Node& box = context_.show.nodes[node];
+    if (box.role == show::Role::network_switch && !box.forwards_ptp())
+      latest[parts[node]] = std::max(latest[parts[node]], own);
   }
-  for (NodeId node = 0; node < parts.size(); ++node) devices_[node].latest_pulse = latest[parts[node]];
+  for (NodeId node = 0; node < parts.size(); ++node)
+    devices_[node].latest_pulse = std::max(devices_[node].latest_pulse, latest[parts[node]]);
 }
 
 void StatusJudge::judge_admission(const Moment& moment, NodeId node) {

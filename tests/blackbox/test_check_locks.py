@@ -81,7 +81,16 @@ def trunk_returns_at(seconds):
     pytest.param(['{ at = "3s", do = "cut", link = "edge-*.up", direction = "down" }'], 6, 6.1, True, id="beyond a cut one way"),
 ])
 def test_a_lock_may_rest_briefly_on_a_pulse_that_a_switch_has_kept(tmp_path, events, start, end, is_blamed):
-    run = night(tmp_path, WITH_A_TRUNK, 10, *events)
+    assert_verdict_on_a_lock(tmp_path, WITH_A_TRUNK, events, start, end, is_blamed)
+
+
+def test_a_switch_that_only_forwards_keeps_no_pulse(tmp_path):
+    show = 'defaults.switch.ptp = "transparent"\n' + WITH_A_TRUNK
+    assert_verdict_on_a_lock(tmp_path, show, trunk_returns_at(6.01), 6.2, 6.74, is_blamed=True)
+
+
+def assert_verdict_on_a_lock(tmp_path, show, events, start, end, is_blamed):
+    run = night(tmp_path, show, 10, *events)
     run.assert_holds("status")
     forged = Forgery(run, tmp_path)
     forged.add("amp", round(start * 1e9), "status", "locked", "in-step", 400, forged.identity("gm"), 0, 3)

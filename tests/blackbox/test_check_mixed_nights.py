@@ -3,7 +3,7 @@
 import pytest
 from forgery import SECOND
 from test_check_edges import EMPTY, answer_at, last_word, number_of
-from test_check_requests import SHOW, SWAPPED, add, first_name_of, id_at, night, off, rename_request
+from test_check_requests import RENAMED, SHOW, SWAPPED, add, first_name_of, id_at, night, off, rename_request
 from test_check_restores import crew
 from test_check_steps import UNASKED, WIDER, assert_caught, receiver_of_another_night
 from test_check_versions import APPLY, WAITING_SWAP, WITH_GUEST
@@ -86,6 +86,22 @@ def test_a_second_store_does_not_bring_back_the_names_of_a_file_that_was_founded
     forged.check().assert_holds("play", "ack")
     forged.find("control", "named")[0][3] = first_name_of(forged, 1)
     assert_caught(forged, UNASKED)
+
+
+@pytest.mark.parametrize("who, side", [("control", "fork"), ("other", "fork"), ("control", "ancestor"), ("control", "descendant")])
+def test_a_leader_may_read_a_name_as_before_a_rename_only_if_it_is_itself_beyond_a_fork(tmp_path, who, side):
+    show, renamed = (it.replace('name = "control"', 'name = ["control", "other"]') for it in (SHOW, RENAMED))
+    forged = night(tmp_path, off(0.3, 2, "other"), APPLY % (4, "renamed"), add(9, "click"), show=show, renamed=renamed)
+    first, last = (it[2:] for it in forged.find("control", "leads"))
+    versions = {"fork": [77, *first[1:]], "ancestor": first, "descendant": [78, *last[1:]]}
+    forged.add(who, 3 * SECOND, "leads", *versions["fork"])
+    forged.add("control", 3 * SECOND + 1, "leads", *first)
+    forged.add(who, 9 * SECOND - 1, "leads", *versions[side])
+    forged.add(who, 9 * SECOND - 1, "descends", 78, last[0])
+    forged.find("control", "named")[0][3] = first_name_of(forged, 1)
+    run = forged.check()
+    assert run.code in (0, 1), run.stderr
+    assert ("under a name that the show no longer had" in run.stdout) == ((who, side) != ("control", "fork")), run.stdout
 
 
 def test_an_apply_that_drops_the_files_route_does_not_end_the_crews_under_a_swap(tmp_path):

@@ -5,6 +5,7 @@ from forgery import SECOND
 from test_check_requests import night
 from test_check_restores import crew
 from test_check_steps import assert_caught
+from test_check_versions import APPLY
 
 SHOW = """
 switch = [{ name = "core" }]
@@ -50,6 +51,14 @@ def test_so_is_a_first_try_only_if_its_outcome_repeats_none_that_left_the_rack_o
     assert ("tower output 1: request 99 was acknowledged, but" in forged.check().stdout) == is_caught
 
 
+def test_a_retried_mute_whose_outcome_lists_no_rack_is_still_owed_at_those_of_its_first_try(tmp_path):
+    forged, _, request, wider = with_a_wider_try(tmp_path)
+    for at, order, outcome in (8, 98, "pending"), (10, 99, "acknowledged"):
+        for record in ["request", request + 1, *wider[0][2:]], *wider[1:], ["reply", request + 1, order, outcome, "-", "-"]:
+            forged.add("control", at * SECOND, *record)
+    assert_caught(forged, "tower output 1: request 99 was acknowledged, but")
+
+
 @pytest.mark.parametrize("later_ns, complaint", [(3 * SECOND, None), (1000, "has other labels")], ids=["after", "before"])
 def test_a_restores_version_owes_the_labels_only_of_tries_that_came_before_it(tmp_path, later_ns, complaint):
     forged = night(tmp_path, crew(4, "back-up"), *(crew(at, "label") for at in (5, 5.3, 5.6)), crew(7, "restore"), show=SHOW)
@@ -58,3 +67,17 @@ def test_a_restores_version_owes_the_labels_only_of_tries_that_came_before_it(tm
     for record in edit[1:], ["restores"], [*label[1:-1], 1234], ["reply", edit[2], 0, "pending", "-", "-"]:
         forged.add("control", edit[0] + later_ns, *record)
     assert_verdict(forged, complaint)
+
+
+@pytest.mark.parametrize("later_ns, order", [(-SECOND, 0), (1000, 99), (SECOND // 10, 99)],
+                         ids=["was turned away", "came before the version", "came after the version"])
+def test_a_latency_changes_on_the_sample_of_the_try_that_made_it_though_another(tmp_path, later_ns, order):
+    show = 'name = "Gig"\nlatency = "4ms"' + SHOW
+    forged = night(tmp_path, APPLY % (4, "slower"), show=show, slower=show.replace("4ms", "6ms"))
+    [apply], answer = forged.find("control", "request"), forged.find("control", "reply")[-1]
+    for record in apply[1:], ["reply", apply[2], order, "pending", "-", "-"]:
+        forged.add("control", apply[0] + later_ns, *record)
+    forged.add("control", 10 * SECOND, "reply", apply[2], order, "acknowledged", "-", "-")
+    assert_verdict(forged, None)
+    answer[6] += 4800
+    assert_caught(forged, "played mix at a latency of 6")
