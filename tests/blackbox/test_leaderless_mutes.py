@@ -163,6 +163,8 @@ def test_the_consoles_mute_is_saved_though_another_rack_was_unmuted_meanwhile(tm
             page.type("[aria-label='Find receivers']", receiver)
             page.press(f"{verb} these")
             page.press(f"{verb} now")
+            if verb == "Unmute":  # If it were sent after the next mute, the page would tell nothing more of that.
+                page.until(lambda: (news := page.texts("#news")[0]).startswith("Unmute") and "not acknowledged" in news)
         page.shows("#news", "*wedge-2*: pending, no controller is known to lead")
         plant.etcd.cut.clear()
         eventually(lambda: [entry["who"] for entry in plant.leader().get("/log")["entries"]].count("console") == 2)
