@@ -12,3 +12,4 @@ The checker saw a source only while the whole path was open at one instant. But 
 **Cost.** The checker is laxer by that much.
 
 **Test.** `test_a_lock_may_rest_briefly_on_a_pulse_that_a_switch_has_kept`. It also plants locks that must be blamed: 10 ms too late, before the cut ends, and beyond a cut one way.
+[The tenth review](../test-review-10.md) narrowed the rule to boundary clocks.

@@ -12,3 +12,4 @@ The keep removed the stream that the rack had, but not the one that the model ha
 **Cost.** During a fork, the checker accepts either side's reading.
 
 **Test.** `TheSwarmFound.AKeepEndsThoughAReceiverThatItRemovedIsAddedAgain`, with its seed unchanged.
+[The tenth review](../test-review-10.md) planted violations beside the rule, and narrowed it.
