@@ -11,7 +11,7 @@ A store in doubt already waited for the keepers, but only `superseded` was left 
 If most of them have been heard and are away again, the outcome is told without them, as before. These receipts count with the refusals, so they push out no apply's.
 
 **Cost.** One round of the keepers before such an answer. If they go away within that round, or the leader changes while they are away, it is `pending` until they return.
-Another store that reads the outcome from them lists no receivers for it. In seeds 590200042 and 590300072 the checker then read `mute *` by that store's show. It now holds such an outcome to the receivers of the earlier tries, and of the outcome that it repeats.
+Another store that reads the outcome from them lists no receivers for it, [unless it succeeded](bug-a-recorded-retry-skipped-a-rack.md). In seeds 590200042 and 590300072 the checker then read `mute *` by that store's show. It now holds such an outcome to the receivers of the earlier tries, and of the outcome that it repeats.
 
 **Test.** `WithKeepersAway.ARetrys*`, and `test_check_retries.py` for the checker.
 

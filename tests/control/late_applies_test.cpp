@@ -218,6 +218,66 @@ TEST_F(WithKeepersAway, ARetrysRefusalBindsAStoreThatWouldTakeItForOneThatMayHav
   EXPECT_EQ(retry(patch).outcome, Outcome::refused);
 }
 
+/// Its client has retried it after a lost store, so the keepers have its outcome.
+class ARecordedSuccess : public WithKeepersAway {
+ protected:
+  void make_it(Patch edits) {
+    patch = request(std::move(edits));
+    patch.ticket = desk().ticket();
+    first = ask(patch, 2s);
+    lose_the_store_and({});
+    ASSERT_EQ(retry(patch).outcome, Outcome::acknowledged);
+  }
+  void lose_the_store_and(std::initializer_list<NodeId> racks) {
+    for (const NodeId node : racks) reboot_with(model.node(node), {});
+    reboot_with(model.controller(), {});
+    model.run_for(3s);
+  }
+
+  Request patch;
+  Reply first;
+};
+
+TEST_F(ARecordedSuccess, StillReachesARackThatLacksIt) {
+  make_it({{add(0, 4, 7), add(1, 4, 7)}});
+  ASSERT_EQ(ask(add(0, 4, 6)).outcome, Outcome::acknowledged);
+  lose_the_store_and({1});
+  EXPECT_EQ(retry(patch).outcome, Outcome::acknowledged);
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 6)}));
+  EXPECT_EQ(playing(1), (Feeds{stereo(0, 0), stereo(4, 7)}));
+}
+
+TEST_F(ARecordedSuccess, StillReachesItsOnlyRack) {
+  make_it({{add(0, 4, 7)}});
+  lose_the_store_and({0});
+  EXPECT_EQ(retry(patch).outcome, Outcome::acknowledged);
+  expect_the_route();
+}
+
+TEST_F(ARecordedSuccess, StillGivesItsSampleAndItsReceivers) {
+  make_it({.edits = {add(0, 4, 7), add(1, 4, 7)}, .together = true});
+  ASSERT_TRUE(first.at);
+  lose_the_store_and({});
+  const Reply last = retry(patch);
+  EXPECT_EQ(last.outcome, Outcome::acknowledged);
+  EXPECT_EQ(last.at, first.at);
+  EXPECT_THAT(last.receivers, testing::SizeIs(2));
+}
+
+TEST_F(ARecordedSuccess, StandsThoughItWouldNowBeRefused) {
+  ASSERT_EQ(ask(add(0, 4, 6)).outcome, Outcome::acknowledged);
+  make_it({{swap(0, 4, 7)}});
+  lose_the_store_and({0});
+  EXPECT_EQ(retry(patch).outcome, Outcome::acknowledged);
+}
+
+TEST_F(ARecordedSuccess, StandsThoughOneRackCanNoLongerTakeIt) {
+  ASSERT_EQ(ask(add(0, 4, 6)).outcome, Outcome::acknowledged);
+  make_it({{swap(0, 4, 7), add(1, 4, 7)}});
+  lose_the_store_and({0});
+  EXPECT_EQ(retry(patch).outcome, Outcome::acknowledged);
+}
+
 /// It named a rack just before an apply gave that name. Its client has missed the refusal, and the store is lost.
 class ARefusalThatOnlyTheKeepersHave : public WithKeepersAway {
  protected:

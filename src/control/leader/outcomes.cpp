@@ -346,7 +346,11 @@ void Outcomes::review(Key key, LocalTime now) {
   if (!found.entry) return;
   const std::optional<Reply> recorded = std::as_const(show_).applies().lookup(key.first, key.second, now);
   const bool is_its = recorded && (recorded->refusal != Refusal::id_reused || is_recorded(*found.entry));
-  if (is_its && recorded->outcome != Outcome::pending) return on_recorded(key.first, key.second, *recorded);
+  // A success that another store recorded is told only once each receiver has the request.
+  const bool has_succeeded = found.log == &accepted_ && !is_recorded(*found.entry) &&
+                             std::as_const(show_).applies().has_succeeded(key.first, key.second);
+  if (is_its && recorded->outcome != Outcome::pending && !has_succeeded)
+    return on_recorded(key.first, key.second, *recorded);
   if (is_recorded(*found.entry)) {
     if (!recorded) give_up(found, kForgotten);
     if (recorded) watched_.insert(key);
@@ -468,8 +472,13 @@ void Outcomes::conclude(Key key, const Found& found) {
       found.entry->awaits_keepers || (reply.outcome == Outcome::refused && is_retry(key.first));
   needs_register |=
       may_be_open_elsewhere && reply.refusal != Refusal::id_reused && std::as_const(show_).applies().can_record();
+  // An outcome that the register has already stands, and is the answer if this one differs.
+  const Applies& applies = std::as_const(show_).applies();
+  const bool has_succeeded = applies.has_succeeded(key.first, key.second);
+  if (has_succeeded) needs_register = applies.lookup(key.first, key.second, now_).value().outcome != reply.outcome;
   if (needs_register) watched_.insert(key);
-  if (needs_register && show_.applies().record(reply, key.second).outcome == Outcome::unavailable) return;
+  if (needs_register && !has_succeeded && show_.applies().record(reply, key.second).outcome == Outcome::unavailable)
+    return;
   Entry& entry = found.edit();
   if (!needs_register) entry.reply = std::move(reply);
   entry.receivers.clear();

@@ -108,7 +108,10 @@ Reply Requests::submit(const Request& request, const std::string& obstacle, Loca
   if (is_renewal && !is_stale && obstacle.empty()) show_.applies().submit(request, asked.digest, now);
   if (is_logged) return *logged;
   if (!obstacle.empty() && !is_of_mutes(request)) return unavailable(obstacle);
-  const std::optional<Reply> recorded = show_.applies().lookup(asked.key, asked.digest, now);
+  // The register does not say which receivers have a request that succeeded, so that goes the way of any retry.
+  const bool may_be_lacking = !is_apply && show_.applies().has_succeeded(asked.key, asked.digest) &&
+                              (request.is_known_to_be_open() || trace(asked).is_found);
+  const auto recorded = may_be_lacking ? std::nullopt : show_.applies().lookup(asked.key, asked.digest, now);
   // The register outlives the log, and its answer starts nothing.
   const bool is_recorded = recorded && recorded->refusal != Refusal::id_reused;
   if (is_stale && !is_recorded) return unavailable("its ticket is stale: send it again with the ticket of this reply");
@@ -361,6 +364,9 @@ Reply Requests::reject(const Try& asked, const Rejection& rejection, bool is_by_
     const Receipt* other = mirror.table().receipt(asked.key);
     is_known_to_all &= other && !other->unsaved() && mirror.is_saved();
   }
+  if (const Applies& applies = std::as_const(show_).applies(); applies.has_succeeded(asked.key, asked.digest))
+    return outcomes_.add_recorded(entry_for(asked), applies.lookup(asked.key, asked.digest, asked.now).value(),
+                                  asked.now);
   if (is_by_the_show && !show_.is_attached())
     return unavailable(rejection.reason +
                        ", unless the keepers have a later version, and too few of them have been heard");

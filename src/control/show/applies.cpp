@@ -429,6 +429,12 @@ std::optional<Reply> Applies::lookup(RequestKey request, std::uint64_t digest, L
   return has_committed ? reply : while_committing(std::move(reply));
 }
 
+bool Applies::has_succeeded(RequestKey request, std::uint64_t digest) const {
+  const proto::ShowReceipt* receipt = find(request, digest);
+  return receipt && receipt->digest() == digest && receipt->version() == 0 &&
+         (outcome_of(*receipt) == Outcome::acknowledged || outcome_of(*receipt) == Outcome::unprotected);
+}
+
 std::string Applies::show_waits_for(const proto::ShowReceipt& receipt, LocalTime now) const {
   if (!find_receipt(context_.shared.running(), receipt.request(), receipt.digest())) {
     const Verdict enough = check_keepers(context_.shared.latest().version(), false);
