@@ -299,6 +299,23 @@ def test_a_take_is_refused_while_no_device_records(tmp_path):
         assert len(studio.change("record", "start")["takes"]) == 1
 
 
+def test_a_take_is_refused_once_the_only_recorder_has_died(tmp_path):
+    with open_hall(tmp_path) as hall:
+        studio = Studio(hall)
+        studio.change("record", "start")
+        kill(studio.recorder)
+        studio.change("record", "stop")
+
+        def is_refused():
+            said = studio.ask("record", "start")
+            studio.outcome("record", "stop")
+            return "no recorder has been heard;" in said.stdout + said.stderr
+
+        studio.pace.wait_for(is_refused, 30)
+        studio.start_recorder()
+        studio.change("record", "start")
+
+
 def watch_disk(folder, patch):
     """For the programs that start next: see stalling_takes.c."""
     shim = folder / "slow.so"

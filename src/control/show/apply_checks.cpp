@@ -326,11 +326,14 @@ Verdict check_recorders(const ApplyFacts& facts, const ApplyCase& asked) {
     const auto transport = device == show.plant.devices.end() ? std::nullopt : show.settings_of(device->node).transport;
     return transport && !transport->takes.empty() ? transport->takes.back().number : 0;
   };
-  const auto records = [](const auto& each) { return each.second.has_place() && each.second.report.records_takes(); };
+  const auto records = [&](const auto& each) {
+    return each.second.has_place() && each.second.is_in_reach(facts.now) && each.second.report.records_takes();
+  };
   if (apply_of(asked).purpose.empty() || last_take(asked.next) <= last_take(facts.show) ||
       std::ranges::any_of(facts.boxes.all(), records))
     return {};
-  if (!facts.boxes.has_listened(facts.now)) return must_wait("no recorder has been heard yet; send it again");
+  if (!facts.boxes.has_listened_since_silence(facts.now))
+    return must_wait("no recorder has been heard yet; send it again");
   return must_refuse(Refusal::invalid, "no recorder has been heard; start a device with --record DIR");
 }
 
