@@ -19,6 +19,8 @@ constexpr Duration kSilence = 1s;
 constexpr Duration kOtherOffset = 1s;
 /// No clock that follows PTP is this far ahead.
 constexpr Duration kPlainlyAhead = 5ms;
+/// A sample may share a packet of ours with one that is this much older.
+constexpr Duration kRepacking = 1ms;
 
 /// The RTP timestamp of the nearest sample to `time`.
 std::uint32_t timestamp_at(const Cadence& cadence, ShowTime time) {
@@ -60,19 +62,35 @@ void ForeignClock::rebase(Duration by) {
 bool ForeignClock::hear(Leg leg, const wire::RtpHeader& header, ShowTime arrival) {
   if (!described_ && !cadence_.is_video()) rate_.hear(leg, header, arrival);
   const bool slipped =
-      described_ ? follow_show_time(leg, header, arrival) : follow_own_clock(header.timestamp, arrival);
+      described_ ? follow_show_time(leg, header, arrival) : follow_own_clock(leg, header.timestamp, arrival);
   if (slipped) {
     rate_.note_slip();
+    paths_ = {};
     last_in_step_ = last_held_ = arrival;
     adrift_since_.reset();
   }
   return slipped;
 }
 
-bool ForeignClock::follow_own_clock(std::uint32_t timestamp, ShowTime arrival) {
+// A leg that brings a packet too late has no lag to its credit, since only a slip can make it play.
+void ForeignClock::note_lag(Leg leg, std::uint32_t timestamp, ShowTime arrival, Duration age) {
+  Path& own = paths_[leg];
+  const Path& twin = paths_[other(leg)];
+  own.timestamp = timestamp;
+  own.arrival = arrival;
+  if (!fits(age + kRepacking)) {
+    own.lag = 0ns;
+  } else if (offset_ && twin.arrival && abs(arrival - *twin.arrival) < latency_) {
+    own.lag = std::clamp(age - age_by(*offset_, twin.timestamp, *twin.arrival), 0ns, latency_);
+  }
+}
+
+// Each leg may drift by half of the latency that its lag leaves it.
+bool ForeignClock::follow_own_clock(Leg leg, std::uint32_t timestamp, ShowTime arrival) {
   const Duration latest = cadence_.deadline(0, latency_ / 2) - ShowTime{};
   const Duration age = offset_ ? age_by(*offset_, timestamp, arrival) : 0ns;
-  if (age >= -std::min(latest + kLeastEarly, kMostEarlyInStep) && age <= latest) {
+  note_lag(leg, timestamp, arrival, age);
+  if (age >= -std::min(latest + kLeastEarly, kMostEarlyInStep) && age <= latest + paths_[leg].lag / 2) {
     last_in_step_ = arrival;
     adrift_since_.reset();
     if (offset_) return false;

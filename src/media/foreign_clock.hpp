@@ -51,7 +51,14 @@ class ForeignClock {
   }
 
  private:
-  bool follow_own_clock(std::uint32_t timestamp, ShowTime arrival);
+  struct Path {
+    std::uint32_t timestamp = 0;  ///< of its last packet
+    std::optional<ShowTime> arrival;
+    Duration lag{};  ///< behind the other leg, when both last came
+  };
+
+  void note_lag(Leg leg, std::uint32_t timestamp, ShowTime arrival, Duration age);
+  bool follow_own_clock(Leg leg, std::uint32_t timestamp, ShowTime arrival);
   bool follow_show_time(Leg leg, const wire::RtpHeader& header, ShowTime arrival);
   bool fits(Duration age) const;
   std::optional<std::uint32_t> exact_offset(std::uint32_t timestamp, ShowTime arrival) const;
@@ -72,6 +79,7 @@ class ForeignClock {
   std::optional<std::uint32_t> offset_;
   ShowTime last_in_step_;
   std::optional<ShowTime> adrift_since_;
+  PerLeg<Path> paths_;  ///< of a sender with its own clock
 
   PerLeg<std::optional<std::uint32_t>> ssrcs_;  ///< of the last packet that was in step
   std::optional<Duration> usual_age_;           ///< the least age in the last whole window

@@ -218,6 +218,29 @@ TEST_F(ForeignSenders, ASlipDoesNotPlayTheLaterLegsCopiesAgain) {
   EXPECT_GE(heard().size(), (995 - kTimedMs) * 48);
 }
 
+TEST_F(ForeignSenders, ASlowerLegThatIsInTimePlaysOnAloneWithNoSlip) {
+  play({96, 24});
+  bench.receiver.set_latency(400ms, {}, 2);
+  for (int n = 0; n < 3000; ++n) {
+    if (n < 1000) send_from(7, Leg::red, n, kNoon + n * 1ms);
+    send_from(7, Leg::blue, n, kNoon + n * 1ms + 250ms);
+  }
+  bench.run_until(kNoon + 3300ms);
+  EXPECT_EQ(breaks(), 0);
+  EXPECT_EQ(heard().rbegin()->second, 3000 * 48 - 1);
+}
+
+TEST_F(ForeignSenders, ASlowerLegWhoseJitterMakesItLateSlipsAndThenPlaysWhole) {
+  play({96, 24});
+  bench.receiver.set_latency(400ms, {}, 2);
+  for (int n = 0; n < 6000; ++n) {
+    if (n < 1000) send_from(7, Leg::red, n, kNoon + n * 1ms);
+    send_from(7, Leg::blue, n, kNoon + n / 20 * 20ms + n % 20 * 1us + 405ms);
+  }
+  bench.run_until(kNoon + 6400ms);
+  EXPECT_EQ(std::ranges::count_if(heard(), [](const auto& it) { return it.second >= 4000 * 48; }), 2000 * 48);
+}
+
 TEST_F(ForeignSenders, ASenderThatStartsAgainFromItsFirstTimestampIsPlayed) {
   play({96, 24});
   for (int n = 0; n < 2000; ++n) send_from(7, Leg::red, n % 1000, kNoon + n * 1ms);
