@@ -80,12 +80,17 @@ bool is_in_every_try(const CheckContext& context, const Request& request, NodeId
   });
 }
 
-/// Calls `visit` with each edit of that setting that may have reached that output of the box on `cables`.
-void for_each_edit(const CheckContext& context, NodeId cables, std::int64_t output, Setting setting, auto visit) {
+std::set<NodeId> places_on(const CheckContext& context, NodeId cables) {
   std::set<NodeId> places{cables};
   for (const Stay& stay : context.stays) {
     if (stay.cables == cables) places.insert(stay.place);
   }
+  return places;
+}
+
+/// Calls `visit` with each edit of that setting that may have reached that output of the box on `cables`.
+void for_each_edit(const CheckContext& context, NodeId cables, std::int64_t output, Setting setting, auto visit) {
+  const std::set<NodeId> places = places_on(context, cables);
   for (const Request& request : context.requests.all()) {
     for (const NodeId place : places) {
       if (!request.settings.contains(place)) continue;
@@ -261,6 +266,11 @@ Spans LevelJudge::early_mutes(NodeId cables, std::int64_t output) const {
     }
     times += between(request.accepted, end);
   });
+  const std::set<NodeId> places = places_on(context_, cables);
+  for (const auto& [sent, edit] : context_.requests.leaderless_mutes()) {
+    if (places.contains(edit.receiver) && sets(edit, Setting::mute, output))
+      times += between(sent, end_of_lost_mute(context_, cables, output, sent));
+  }
   return times;
 }
 

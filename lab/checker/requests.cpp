@@ -54,7 +54,7 @@ void Requests::hear(const evidence::Record& record) {
                         [&](const evidence::Adjusted& edit) {
                           const bool can_be = edit.receiver < report_.manifest.show.nodes.size() &&
                                               edit.setting <= control::Setting::tone;
-                          if (can_be && edit.channels > 0) return asked_.settings[edit.receiver].push_back(edit);
+                          if (can_be && edit.channels > 0) return hear(record.at, edit);
                           report_.evidence.add({record.at, "a controller", "took a setting that there cannot be"});
                         },
                         [&](const evidence::KeepsDelays&) { asked_.keeps_delays = true; },
@@ -82,6 +82,11 @@ void Requests::hear(const evidence::Record& record) {
                         [&](const evidence::KeysRetired&) { keys_retired_ = std::min(keys_retired_, record.at); },
                         [&](const evidence::Told& told) { told_.emplace_back(record.at, told); }, [](const auto&) {}},
              record.fact);
+}
+
+void Requests::hear(TrueTime at, const evidence::Adjusted& edit) {
+  if (asked_.head.request != 0) return asked_.settings[edit.receiver].push_back(edit);
+  if (edit.setting == control::Setting::mute && edit.value != 0) leaderless_mutes_.emplace_back(at, edit);
 }
 
 bool Requests::is_sound(const evidence::Edited& edit) const {

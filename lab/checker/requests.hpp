@@ -88,6 +88,9 @@ class Requests {
   void list_applies();
   const std::vector<std::pair<TrueTime, evidence::Told>>& told() const { return told_; }
 
+  /// The mutes that controllers sent while they did not lead.
+  const std::vector<std::pair<TrueTime, evidence::Adjusted>>& leaderless_mutes() const { return leaderless_mutes_; }
+
   /// Whether neither it nor a retry of it was given a last word.
   bool is_pending(const Request& request) const;
 
@@ -97,12 +100,14 @@ class Requests {
  private:
   void hear(const evidence::Record& record);
   void hear(TrueTime at, const evidence::Replied& reply);
+  void hear(TrueTime at, const evidence::Adjusted& edit);
   bool is_sound(const evidence::Edited& edit) const;
 
   Report& report_;
   std::deque<Request> all_;
   std::vector<const Request*> applies_;
   std::vector<std::pair<TrueTime, evidence::Told>> told_;
+  std::vector<std::pair<TrueTime, evidence::Adjusted>> leaderless_mutes_;
   std::map<std::pair<evidence::NameKey, std::uint64_t>, Request*> by_order_;
   std::map<evidence::NameKey, TrueTime> refused_again_;
   std::map<evidence::NameKey, LastWords> last_words_;

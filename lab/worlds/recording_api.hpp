@@ -43,9 +43,7 @@ class RecordingApi final : public control::ControllerApi {
   std::vector<control::Notice> notices(std::optional<NodeId> only) const override { return desk_.notices(only); }
   std::vector<control::Notice> colleagues() const override { return desk_.colleagues(); }
   void glance(NodeId device) override { desk_.glance(device); }
-  std::size_t mute_without_leader(const control::Request& request, std::optional<control::ShowVersion> up_to) override {
-    return desk_.mute_without_leader(request, up_to);
-  }
+  std::size_t mute_without_leader(const control::Request& request, std::optional<control::ShowVersion> up_to) override;
   bool order(NodeId node, control::Order order) override;
   void keep_memo(const std::string& name, std::optional<std::string> text) override {
     desk_.keep_memo(name, std::move(text));
