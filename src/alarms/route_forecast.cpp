@@ -147,7 +147,8 @@ class RouteForecaster {
   std::vector<Finding> findings(const Trace& trace, const control::ListedRoute& listed) const {
     std::vector<Way> ways;
     add_ways(premise_, trace, traffic_of(listed.route.stream), ways);
-    if (listed.route.backup)
+    const bool other_is_worse = listed.unselected_lacks_input && best(ways, &Way::now) != Delivery::none;
+    if (listed.route.backup && !other_is_worse)
       add_ways(premise_, trace_of_unselected(premise_, trace, listed), wire::Traffic::audio, ways);
     if (best(ways, &Way::now) == Delivery::none) return {};
     const bool is_harmed = std::ranges::any_of(ways, [](const Way& way) { return way.then < way.now; });

@@ -31,7 +31,7 @@ void remember_gap(std::deque<control::Incident>& list, const control::Incident& 
 std::uint64_t digest_of(const std::vector<control::ListedDevice>& devices) {
   std::size_t digest = 0;
   for (const control::ListedDevice& device : devices) {
-    for (const auto& [route, stream, standing, reason, backup, unselected_arriving] : device.routes) {
+    for (const auto& [route, stream, standing, reason, backup, unselected_arriving, lacks_input] : device.routes) {
       boost::hash_combine(digest, std::tie(device.node, route.output, route.stream.id, route.first_channel,
                                            route.channels, route.delay_samples, standing, reason));
       if (!route.backup) continue;

@@ -42,6 +42,7 @@ struct ListedRoute {
   std::string reason;
   std::string backup{};
   std::optional<PerLeg<bool>> unselected_arriving{};  ///< if it has a backup, and the receiver has said
+  bool unselected_lacks_input = false;                ///< one that the selected source has
 };
 
 /// What an armed request will do at one receiver.

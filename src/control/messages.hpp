@@ -48,6 +48,7 @@ struct Playing {
   Serial proved_on_one = 0;
   bool wrong_stream = false;  ///< packets have lately come to its group, and proved to be something else
   PerLeg<bool> unselected_arriving{};
+  bool unselected_lacks_input = false;  ///< one that the selected source has
 };
 
 /// The first switch that took hold under the table's present version of the show.

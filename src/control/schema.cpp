@@ -98,7 +98,8 @@ CORVANE_FIELDS(SettingsRecord, box, settings);
 
 CORVANE_FIELDS(Challenge, life, count);
 CORVANE_FIELDS(Poll, challenge, device, incidents_taken, is_crowded, catch_up, gap_interval);
-CORVANE_FIELDS(Playing, feed, arriving, proved_on_both, proved_on_one, wrong_stream, unselected_arriving);
+CORVANE_FIELDS(Playing, feed, arriving, proved_on_both, proved_on_one, wrong_stream, unselected_arriving,
+               unselected_lacks_input);
 CORVANE_FIELDS(ShowSwitch, version, serial, from);
 CORVANE_FIELDS(Status, echo, device, sequence, session, time, disk_trouble, confirmed, playing, health, first_incident,
                incidents, show, saved_show, show_switch, not_understood, differing_copies, catch_up, open_gaps,

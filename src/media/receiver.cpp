@@ -90,6 +90,11 @@ void Receiver::resist_revert(const Route& route) {
   has_failovers_ = true;
 }
 
+bool Receiver::unselected_lacks_input(const Route& route) const {
+  const auto found = route.backup ? find_route(routes_, route) : routes_.end();
+  return found != routes_.end() && found->second.route->pair->unselected_lacks_input();
+}
+
 /// A change of latency replaces every route. It neither joins nor leaves a stream, and frees nothing.
 std::shared_ptr<const PatchHeader> Receiver::compile(std::span<const Route> routes, SampleTime from,
                                                      bool changes_latency) {

@@ -131,6 +131,9 @@ class Receiver {
   /// When a packet to the group of `stream` last proved to be of another stream, format or sender.
   std::optional<LocalTime> last_refusal(const Stream& stream) const;
 
+  /// True while the route's other source lacks an input that the selected one has.
+  bool unselected_lacks_input(const Route& route) const;
+
   /// Of the routes that have been metered since the last call. Pictures are large, so they come only if asked for.
   void take_readings(std::vector<Reading>& readings, bool with_pictures);
 

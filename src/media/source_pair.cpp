@@ -19,8 +19,9 @@ SampleTime end_of(const Copy& copy, const PatchedRoute& source) {
   return copy.stamp + std::get<AudioFormat>(source.route.stream.format).samples_per_packet;
 }
 
-bool lacks_any(const Route& route, std::uint64_t missing) {
-  return missing != 0 && missing >> route.first_channel << (kMaxChannels - route.channels) != 0;
+/// A bit for each of the route's channels that is among its stream's `missing`.
+std::uint64_t lacking(const Route& route, std::uint64_t missing) {
+  return missing == 0 ? 0 : missing >> route.first_channel << (kMaxChannels - route.channels);
 }
 
 /// As from a desk whose ports have yet to be joined, which does not know that it lacks anything.
@@ -58,14 +59,20 @@ Route SourcePair::route_on(const Route& part) const {
   return route;
 }
 
+bool SourcePair::unselected_lacks_input() const {
+  const std::uint64_t of_first = lacking(first.route, first_lacks_.get());
+  const std::uint64_t of_backup = lacking(backup.route, backup_lacks_.get());
+  return (is_on_backup() ? of_first & ~of_backup : of_backup & ~of_first) != 0;
+}
+
 // A sender that has only stalled goes on where it left off, and the latency may have covered all of that.
 void SourcePair::before_first_plays(const Copy& copy, ShowTime now) {
   if (failed_ && copy.stamp >= *failed_) fail_over(now);
   failed_.reset();
   alone_ = 0;
   first_until_ = std::max(first_until_, end_of(copy, first));
-  first_lacks_ = missing_channels_in(copy.datagram, first_lacks_);
-  const bool lacks = lacks_any(first.route, first_lacks_);
+  first_lacks_.set(missing_channels_in(copy.datagram, first_lacks_.get()));
+  const bool lacks = lacking(first.route, first_lacks_.get()) != 0;
   if (first_lacks_from_ && (!lacks || copy.stamp > backup_heard_until_ + samples_in(kFailOverAfter + first.latency)))
     would_fail_again_.set(false);
   first_lacks_from_ = lacks ? std::optional(first_lacks_from_.value_or(copy.stamp)) : std::nullopt;
@@ -73,8 +80,8 @@ void SourcePair::before_first_plays(const Copy& copy, ShowTime now) {
 
 // The stamp is chosen ahead, and from the packets alone, so that every receiver of the route switches on one sample.
 void SourcePair::weigh_missing_channels(const Copy& copy, ShowTime now) {
-  backup_lacks_ = missing_channels_in(copy.datagram, backup_lacks_);
-  if (lacks_any(backup.route, backup_lacks_) || has_only_zeros(backup.route, copy.content) ||
+  backup_lacks_.set(missing_channels_in(copy.datagram, backup_lacks_.get()));
+  if (lacking(backup.route, backup_lacks_.get()) != 0 || has_only_zeros(backup.route, copy.content) ||
       copy.stamp > backup_heard_until_ + samples_in(kFailOverAfter))
     backup_is_whole_from_ = copy.stamp;
   backup_heard_until_ = copy.stamp;

@@ -32,6 +32,8 @@ class SourcePair {
   bool is_selected(const PatchedRoute& source) const { return (&source == &backup) == is_on_backup(); }
   /// True while the first source lacks an input of the route, and the backup has all.
   bool would_fail_again() const { return would_fail_again_.get(); }
+  /// True while the other source lacks an input of the route that the selected one has.
+  bool unselected_lacks_input() const;
   Precedence precedence(const PatchedRoute& source, SampleTime stamp) const {
     return (&source == &backup) == (stamp >= backup_from_.get()) ? Precedence::selected : Precedence::fallback;
   }
@@ -52,11 +54,11 @@ class SourcePair {
   std::atomic<bool>& news_;
   SampleTime first_until_;  ///< the end of its newest packet
   SampleTime backup_until_;
-  PacketNumber counted_ = -1;         ///< each part of the route tells of the same packet
-  std::int64_t alone_ = 0;            ///< samples that the backup has played since the first last came
-  std::optional<SampleTime> failed_;  ///< the stamp at which those were enough
-  std::uint64_t first_lacks_ = 0;     ///< the channels of its stream that have no input
-  std::uint64_t backup_lacks_ = 0;
+  PacketNumber counted_ = -1;          ///< each part of the route tells of the same packet
+  std::int64_t alone_ = 0;             ///< samples that the backup has played since the first last came
+  std::optional<SampleTime> failed_;   ///< the stamp at which those were enough
+  Shared<std::uint64_t> first_lacks_;  ///< the channels of its stream that have no input
+  Shared<std::uint64_t> backup_lacks_;
   std::optional<SampleTime> first_lacks_from_;  ///< some of the route's channels
   SampleTime backup_is_whole_from_;
   SampleTime backup_heard_until_;

@@ -71,6 +71,9 @@ class RouteKeeper final : private control::Playout, private control::RouteClient
   std::optional<LocalTime> last_refusal(const media::Stream& stream) const override {
     return receiver_.last_refusal(stream);
   }
+  bool unselected_lacks_input(const media::Route& route) const override {
+    return receiver_.unselected_lacks_input(route);
+  }
   void set_output(media::OutputId output, const control::OutputSettings& settings, bool is_ramped) override {
     converters_.set_level(output, settings.level(), is_ramped);
     feed_watch_.set(output, settings);

@@ -75,7 +75,9 @@ class RouteLister {
     if (listed.standing == Standing::unconfirmed) return;
     const std::vector<Playing>& all = mirror_.link().status()->playing;
     const auto playing = std::ranges::find(all, feed, &Playing::feed);
-    if (playing != all.end()) listed.unselected_arriving = playing->unselected_arriving;
+    if (playing == all.end()) return;
+    listed.unselected_arriving = playing->unselected_arriving;
+    listed.unselected_lacks_input = playing->unselected_lacks_input;
   }
 
   const proto::Receipt* change_of(const Feed& feed) const {

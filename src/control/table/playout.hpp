@@ -25,6 +25,7 @@ class Playout {
   /// True if both legs are known to have brought the same packet last.
   virtual bool has_same_last_packet(const media::Stream& /*stream*/) const { return false; }
   virtual std::optional<LocalTime> last_refusal(const media::Stream& stream) const = 0;
+  virtual bool unselected_lacks_input(const media::Route& /*route*/) const { return false; }
 
   /// The route's outputs were silent for these stamps, before it began.
   virtual void report_wait(const media::Route& /*route*/, media::SampleSpan /*stamps*/) {}

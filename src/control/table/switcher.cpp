@@ -304,6 +304,7 @@ void Switcher::describe(std::vector<Playing>& playing, LocalTime now) const {
                        refused && now - *refused <= lately(route.selected())});
     for (const Leg leg : kLegs)
       playing.back().unselected_arriving[leg] = route.backup && arriving(route.unselected(), leg, now);
+    playing.back().unselected_lacks_input = playout_.unselected_lacks_input(route);
   }
 }
 

@@ -1,0 +1,40 @@
+"""`what-if` counts on a route's other source only if its card has the route's inputs."""
+
+import pytest
+from guests import API
+from model_card import plug_in
+from namespaces import open_hall
+from product import CORVANE, as_file
+
+SHOW = """
+latency = "2s"
+grandmaster = [{ name = "gm" }]
+controller = [{ name = "control" }]
+device = [{ name = "box", kind = "stage-box" }, { name = "desk", kind = "console" }, { name = "amp", kind = "amplifier" }]
+stream = [{ name = "mix", from = "desk", channels = 1 }, { name = "spare", from = "box", card_inputs = "2-3" }]
+route = [{ stream = "mix", to = "amp", backup = "spare", backup_first_channel = %d }]
+"""
+
+
+@pytest.mark.parametrize("channel, forecast", [(1, "plays on from its other source"), (2, "the sender stops")])
+def test_a_backup_with_no_input_is_not_counted_on(tmp_path, monkeypatch, channel, forecast):
+    plug_in(tmp_path, monkeypatch, stereo="only capture")
+    show = as_file(SHOW % channel, tmp_path / "show.toml")
+    with open_hall(tmp_path) as hall:
+        hall.add_bridges()
+        control = hall.add_machine("control", 3)
+        control.start_node("controller", show, "--store", tmp_path / "db", "--api", API)
+        hall.add_machine("gm", 4).start_node("grandmaster", show)
+        hall.add_machine("desk", 5).start_node("device", show)
+        hall.add_machine("amp", 6).start_node("device", show)
+        hall.add_machine("box", 7).start_node("device", show, "--card", "stereo", "--period", 2048)
+
+        def ask(*words):
+            return control.run(CORVANE, *words, "--controller", API).stdout
+
+        def fits():
+            arrives = '"red":true' in "".join(ask("route", "list", "--json").split())
+            hall.pace.sleep(2)  # The forecast rests on an older survey than the list.
+            return arrives and forecast in ask("what-if", "power-off", "node=desk")
+
+        hall.pace.wait_for(fits, 60, lambda: ask("what-if", "power-off", "node=desk"))
