@@ -6,8 +6,9 @@
 
 **Cause.** A node went to the machine of its new name before the machine with its disk was asked for.
 
-**Fix.** Its disk comes first, unless that machine now has a `holds`.
+**Fix.** `deploy` refuses that, and asks for `holds`, since the machines may have been renamed too.
+We first put the disk before the name. An independent test showed that two racks then stayed swapped once their `holds` had gone.
 
-**Cost.** Adding a machine with a node's name no longer moves that node. `holds` does.
+**Cost.** The crew must write two `holds`.
 
-**Test.** `Placement.TwoNodesThatSwapNames*`.
+**Test.** `test_a_swap_of_names_moves_no_node_to_the_rack_of_its_new_name`, and the test after it.

@@ -9,6 +9,7 @@
 #include "os/key_file.hpp"
 #include "show/export.hpp"
 #include "show/file/document.hpp"
+#include "show/names.hpp"
 #include "show/tree.hpp"
 #include "show/wav_place.hpp"
 #include "show/words.hpp"
@@ -161,6 +162,26 @@ Result<Earlier> read_earlier(const Json& index, const show::Show& show) {
   return earlier;
 }
 
+/// A renamed node may now have another machine's name. Only the crew knows whether the machines were renamed too.
+Result<> check_renamed(const show::Show& show, const show::Machines& machines, const Earlier& earlier) {
+  const auto is_listed = [&](const std::string& name) {
+    return std::ranges::count(machines.list, name, &show::Machine::name) > 0;
+  };
+  for (NodeId id = 0; id < show.nodes.size(); ++id) {
+    const std::string& name = show.nodes[id].name;
+    const auto home = earlier.homes.find(name);
+    if (home == earlier.homes.end() || home->second == name || earlier.installed.nodes[id].name == name) continue;
+    const auto holds_it = [&](const show::Machine& it) { return show::matches_any(it.holds, name); };
+    if (is_listed(name) && is_listed(home->second) && std::ranges::none_of(machines.list, holds_it)) {
+      return fail(
+          "{0} has been renamed, and its disk is on the machine {1}, not {0}; give the one that is to run it `holds = "
+          "[\"{0}\"]`",
+          name, home->second);
+    }
+  }
+  return {};
+}
+
 Json index_of(const show::Show& original, const std::vector<Names>& former_names, const Deployment& deployment) {
   Json machines = Json::array();
   for (const show::Machine& machine : deployment.machines.list) {
@@ -264,7 +285,8 @@ Result<Deployment> write_all(const show::Show& show, const show::Machines& machi
   Result<Earlier> earlier = read_earlier(*index, show);
   if (!earlier) return tl::unexpected(earlier.error());
   if (!check_names(earlier->installed, machines)) return damaged_index(out);
-  const Result<Placement> placement = place(show, machines, earlier->homes);
+  const Result<Placement> placement =
+      check_renamed(show, machines, *earlier).and_then([&] { return place(show, machines, earlier->homes); });
   if (!placement) return tl::unexpected(placement.error());
   const bool had_etcd = index->value("etcd", index->value("controllers", Names{}).size() > 1);
   Deployment deployment{std::move(earlier->installed), *show_file, machines, *placement, had_etcd};

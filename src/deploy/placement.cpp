@@ -161,14 +161,10 @@ Result<Placement> place(const show::Show& show, const show::Machines& machines, 
   if (const Result<> known = check_machines(show, machines); !known) return tl::unexpected(known.error());
   Placer placer(show, machines);
   placer.pin([](const std::string& node, const show::Machine& it) { return show::matches_any(it.holds, node); });
-  const auto has_its_disk = [&](const std::string& node, const show::Machine& it) {
-    return earlier.contains(node) && earlier.at(node) == it.name;
-  };
-  // A renamed node may have another machine's name.
-  placer.pin(
-      [&](const std::string& node, const show::Machine& it) { return it.holds.empty() && has_its_disk(node, it); });
   placer.pin([](const std::string& node, const show::Machine& it) { return it.name == node; });
-  placer.pin(has_its_disk);
+  placer.pin([&](const std::string& node, const show::Machine& it) {
+    return earlier.contains(node) && earlier.at(node) == it.name;
+  });
   if (needs_overlays(machines)) {
     placer.spread_the_vital();
     placer.fill();

@@ -137,6 +137,25 @@ def test_two_nodes_that_swap_names_keep_their_boxes(tmp_path):
         assert [settings_on(tmp_path, rack)["name"] for rack in ("rack-0", "rack-1")] == ["left", "right"]
 
 
+def racks_left_and_right(*held):
+    racks = racks_for(*held).replace("rack-0", "left").replace("rack-1", "right")
+    return racks if held else racks.replace("{gm,", "{left,right,gm,")
+
+
+def test_a_swap_of_names_moves_no_node_to_the_rack_of_its_new_name(tmp_path):
+    deployed(tmp_path, with_amplifiers(tmp_path, 'name = "left"', 'name = "right"'), racks_left_and_right())
+    swapped = with_amplifiers(tmp_path, 'name = "right", was = "left"', 'name = "left", was = "right"')
+    assert "its disk is on the machine left" in deploy(tmp_path, swapped, racks_left_and_right()).stderr
+    deployed(tmp_path, swapped, racks_left_and_right("right", "left"))
+    assert settings_on(tmp_path, "left")["name"] == "left"
+
+
+def test_a_node_returns_to_the_rack_of_its_name_when_no_other_holds_it(tmp_path):
+    for held, on_the_left in ((), "left"), (("right", "left"), "right"), ((), "left"):
+        deployed(tmp_path, with_amplifiers(tmp_path, 'name = "left"', 'name = "right"'), racks_left_and_right(*held))
+        assert settings_on(tmp_path, "left")["name"] == on_the_left
+
+
 def test_a_node_that_takes_a_removed_nodes_name_keeps_its_own_box(tmp_path):
     deployed(tmp_path, with_amplifiers(tmp_path, 'name = "fill"', 'name = "side"'), racks_for("fill", "side"))
     renamed, racks = 'name = "side", was = "fill"', racks_for("side", "fill")

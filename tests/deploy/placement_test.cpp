@@ -55,23 +55,13 @@ controller = [{ name = "control" }]
       .value();
 }
 
-std::string home_of(std::string_view name, const show::Show& show, const show::Machines& machines,
-                    const Homes& earlier = {}) {
-  for (std::size_t machine = 0; const std::vector<NodeId>& nodes : Placement(place(show, machines, earlier).value())) {
+std::string home_of(std::string_view name, const show::Show& show, const show::Machines& machines) {
+  for (std::size_t machine = 0; const std::vector<NodeId>& nodes : Placement(place(show, machines).value())) {
     if (std::ranges::any_of(nodes, [&](NodeId it) { return show.nodes[it].name == name; }))
       return machines.list[machine].name;
     ++machine;
   }
   return {};
-}
-
-TEST(Placement, TwoNodesThatSwapNamesStayOnTheRacksThatHaveTheirFirstNames) {
-  const show::Show show = show_with(R"(device = [{ name = ["left", "right"], kind = "amplifier" }])");
-  const show::Machines machines =
-      show::parse_machines(R"(machine = [{ name = ["gm", "control", "left", "right"], red = "r", blue = "b" }])")
-          .value();
-  EXPECT_EQ(home_of("left", show, machines), "left");
-  EXPECT_EQ(home_of("left", show, machines, {{"left", "right"}, {"right", "left"}}), "right");
 }
 
 TEST(Placement, ADeviceThatMayLeadSharesNoMachineWithAnotherGrandmaster) {
