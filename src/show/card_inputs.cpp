@@ -60,8 +60,6 @@ CardInputs with_remembered(CardInputs used, const CardInputs& remembered) {
   return used;
 }
 
-NodeId card_of(const Stream& stream) { return stream.card_owner.value_or(stream.sender); }
-
 /// By the StreamIds of `next`. A stream that is added again has the inputs of the last one of its name.
 std::vector<CardInputs> former_inputs(const Show& current, const std::vector<CardInputs>& used, const Show& next) {
   std::vector<CardInputs> former(next.streams.size());
@@ -70,8 +68,12 @@ std::vector<CardInputs> former_inputs(const Show& current, const std::vector<Car
     const bool is_new = each >= used.size();
     for (std::size_t old = is_new ? 0 : each; old < (is_new ? used.size() : each + 1); ++old) {
       const Stream& was = current.streams[old];
-      if (card_of(was) == stream.sender && (!is_new || (was.removed && was.name == stream.name)))
+      if (is_new && (!was.removed || was.name != stream.name)) continue;
+      if (was.sender == stream.sender) {
         former[each] = with_remembered(used[old], was.card_inputs);
+      } else if (was.left_card == next.nodes[stream.sender].uid) {
+        former[each] = was.left_inputs;
+      }
     }
   }
   return former;
@@ -127,10 +129,12 @@ void keep_card_inputs(const Show& current, Show& next) {
     Stream& stream = next.streams[each];
     stream.card_inputs = with_remembered(all[each], former[each]);
     if (in_order[stream.sender] && stream.card_inputs == all[each]) stream.card_inputs.clear();
-    stream.card_owner.reset();
-    if (each >= used.size() || width_of(stream) > 0 || card_of(current.streams[each]) == stream.sender) continue;
-    stream.card_inputs = with_remembered(used[each], current.streams[each].card_inputs);
-    if (!stream.card_inputs.empty()) stream.card_owner = card_of(current.streams[each]);
+    if (each >= used.size()) continue;
+    const Stream& was = current.streams[each];
+    const CardInputs had = with_remembered(used[each], was.card_inputs);
+    const bool leaves_a_card = was.sender != stream.sender && !had.empty();
+    stream.left_card = leaves_a_card ? current.nodes[was.sender].uid : was.left_card;
+    stream.left_inputs = leaves_a_card ? had : was.left_inputs;
   }
 }
 

@@ -457,13 +457,12 @@ void keep_kind_of_run(const Show& current, Show& next) {
 }
 
 /// `matched` is what an apply would make of `next`, which lists its streams in another order.
-void copy_card_inputs(const Show& matched, const Positions& nodes, const Positions& streams, Show& next) {
+void copy_card_inputs(const Show& matched, const Positions& streams, Show& next) {
   const std::vector<CardInputs> used = card_inputs_of(matched);
   for (std::size_t each = 0; each < streams.size(); ++each) {
     const Stream& same = matched.streams[streams[each]];
-    const auto card = std::ranges::find(nodes, same.card_owner.value_or(same.sender));
-    if (card == nodes.end()) continue;
-    if (same.card_owner) next.streams[each].card_owner = static_cast<NodeId>(card - nodes.begin());
+    next.streams[each].left_card = same.left_card;
+    next.streams[each].left_inputs = same.left_inputs;
     next.streams[each].card_inputs = same.card_inputs.empty() ? used[streams[each]] : same.card_inputs;
   }
   keep_card_inputs(Show(next), next);  // lists none that are in order
@@ -497,7 +496,7 @@ Result<Show> begin_from(const Show& current, const Show& file, std::uint32_t bir
       other->uid = 0;
     node.uid = same.uid;
   }
-  if (check_card_inputs(matched)) copy_card_inputs(matched, nodes, streams, next);
+  if (check_card_inputs(matched)) copy_card_inputs(matched, streams, next);
   for (std::size_t each = 0; each < streams.size(); ++each)
     next.streams[each].labels = matched.streams[streams[each]].labels;
   return check_box_names(current, matched).map([&] { return std::move(next); });

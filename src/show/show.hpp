@@ -151,8 +151,8 @@ struct Stream {
   std::uint32_t ssrc_offset = 0;              ///< keeps the SSRC that it had in stored format 3
   Labels labels{};                            ///< of its channels
   std::optional<std::string> restored_was{};  ///< as for a node
-  /// While another device plays it from a file: whose card its `card_inputs` are on.
-  std::optional<NodeId> card_owner{};
+  std::optional<Uid> left_card{};             ///< the last device from whose card it was moved away
+  std::vector<std::uint16_t> left_inputs{};   ///< those that it had there
 };
 
 struct Route {

@@ -81,6 +81,12 @@ TEST(CardInputs, AStreamThatAnotherBoxPlaysFromAFileGetsItsInputsBackOnlyOnItsOw
   EXPECT_THAT(wiring(applied(soundcheck, {{"vocal", 1, "", "desk"}})), ElementsAre("vocal 1"));
 }
 
+TEST(CardInputs, AStreamThatComesBackFromAnotherCardGetsItsInputsBack) {
+  const Show soundcheck = applied(applied(first(), {{"vocal"}}), {{"vocal", 1, "", "desk"}});
+  EXPECT_THAT(wiring(soundcheck), ElementsAre("vocal 1"));
+  EXPECT_THAT(wiring(applied(soundcheck, {{"vocal"}})), ElementsAre("vocal 3"));
+}
+
 TEST(CardInputs, NewStreamsTakeTheInputsThatAreFreeSoACardNeverRunsOut) {
   const Show next = applied(first(), {{"piano", 3}});
   EXPECT_THAT(wiring(next), ElementsAre("piano 1-3"));
