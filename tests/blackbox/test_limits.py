@@ -101,6 +101,22 @@ def test_an_island_whose_file_names_nothing_else_does_not_lock(tmp_path):
         pytest.fail("both halves say locked")
 
 
+@pytest.mark.xfail(reason="an open bug: it looks like a night before the apply", strict=True, raises=pytest.fail.Exception)
+def test_an_island_on_disks_from_before_an_apply_added_voters_does_not_lock(tmp_path):
+    later = EAST_AND_WEST.replace("SIDE", "west")
+    first = later.replace(', { name = "gm-backup", switch = "west" }', "").replace(", voter = true", "")
+    for seed in range(1, 41):  # which draws how far back each disk goes
+        folder = tmp_path / str(seed)
+        as_file(first, folder / "first.toml")
+        as_file(later, folder / "later.toml")
+        run = night(folder, first, 20, '{ at = "4s", do = "apply-show", file = "later.toml" }',
+                    '{ at = "10s", do = "cut", link = "west-*.up" }',
+                    '{ at = "10s", for = "1s", do = "power-off", zone = "east", show = "first.toml", disk = "older" }', seed=seed)
+        assert states(run, "west-1", 16) == {"locked"}
+        if "locked" in states(run, "east-1", 16):
+            pytest.fail("both halves say locked")
+
+
 @pytest.mark.xfail(reason="an open bug: no holders are kept for over 16 voters", strict=True, raises=pytest.fail.Exception)
 def test_a_copy_of_one_of_many_voters_casts_no_vote_behind_transparent_switches(tmp_path):
     show = EAST_AND_WEST.replace("SIDE", "west", 1).replace("SIDE", "east").replace("{1..2}", "{1..8}").replace(

@@ -10,6 +10,7 @@ from live import PATIENCE_S, eventually, rig_module, running
 from patching import Api
 from product import as_file
 from test_console_handling import BE_PATIENT, IS_IN_SIGHT, TOO_WIDE
+from test_successor_clients import StillOpen
 
 pytestmark = rig_module("outputs")
 
@@ -171,3 +172,19 @@ def test_the_console_does_the_same(page, api, size):
     page.shows("#inventory", "wedge-2")
     assert page.run(TOO_WIDE) == []
     assert not [each["message"] for each in page.driver.get_log("browser") if each["source"] != "network"]
+
+
+@pytest.mark.xfail(reason="an open bug: it becomes another device", strict=True, raises=StillOpen)
+def test_a_rack_that_is_made_a_grandmaster_keeps_its_output_alarms(tmp_path):
+    show = SHOW.replace(', wav = "levels.wav"', "").replace('"wedge-{1..2}"', '"wedge-1"')
+    with running("up", as_file(show, tmp_path / "show.toml")) as plant:
+        api = Api(plant.status()["controllers"][0]["api"])
+        eventually(api.is_settled)
+        assert plant.ask("output", "watch", "wedge-1:1", "--silence", "30s", "--wait", PATIENCE_S).returncode == 0
+        assert having(api, silence_alarm_s=30) == ["wedge-1:1"]
+        edited = as_file(show.replace("outputs = 3", "outputs = 3, grandmaster = true"), tmp_path / "show.toml")
+        applied = plant.ask("show", "apply", edited, "--remove-routes", "--wait", PATIENCE_S)
+        assert applied.returncode == 0, applied.stdout + applied.stderr
+        assert "wedge-1:1" in having(api)
+        if not having(api, silence_alarm_s=30):
+            raise StillOpen("the output is no longer watched")

@@ -148,6 +148,26 @@ TEST_F(ARackThatStarts, PlaysItsOldRouteIfOnlyAnotherStreamOfTheRequestHasCome) 
   EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
 }
 
+// tests/bugs/returning-rack-plays-what-an-apply-replaced
+TEST_F(ARackThatStarts, DISABLED_AfterAnApplyOfAStreamThatCameAndDiedIsSilentLikeItsNeighbours) {
+  model.node(0).power_off();
+  model.run_for(3s);
+  const Blob file = model.edited_file([](Plant& it) {
+    for (const NodeId node : {0, 1, 2}) it.devices[node].feeds = {stereo(0, 1)};
+  });
+  ask(ApplyShow{file}, 5s);
+  CORVANE_ASSERT(playing(1) == Feeds{stereo(0, 1)});
+  model.silent_streams = {1};
+  model.run_for(2s);
+  model.node(0).power_on();
+  model.run_for(5s);
+  const Feeds on_its_return = playing(0);
+  model.silent_streams = {};
+  model.run_for(2s);
+  CORVANE_ASSERT(playing(0) == playing(1));
+  EXPECT_NE(on_its_return, Feeds{stereo(0, 0)});
+}
+
 TEST_F(ARackThatStarts, AfterOneSwapToAStreamThatCameAndDiedIsSilentLikeItsNeighbours) {
   model.node(0).power_off();
   const Reply reply = ask(Edit{Verb::swap, "*", 0, "mix-1"});

@@ -47,6 +47,7 @@ class ReceiverBench : private ReceiverActions, private PlayerActions {
     std::vector<std::uint8_t> content;
     Duration lag{};
     bool unlocked = false;
+    Precedence precedence = Precedence::only;
   };
 
   /// Plays `format` on output 0. Packet 0 is the first stamped from `start` on, and the route begins with it.
@@ -194,7 +195,8 @@ class ReceiverBench : private ReceiverActions, private PlayerActions {
                       block.fire,
                       {block.content.begin(), block.content.end()},
                       block.displacement.lag,
-                      block.unlocked});
+                      block.unlocked,
+                      block.precedence});
     return HandOver::played;
   }
 

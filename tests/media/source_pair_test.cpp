@@ -4,9 +4,8 @@
 namespace corvane::media {
 namespace {
 
-/// The first source lacks its left input.
-bool fails_over(bool backup_has_right_side) {
-  ReceiverBench bench(AudioFormat{2, 48});
+/// Patches the route, and sends 200 packets of each source. The first lacks its left input.
+Route feed(ReceiverBench& bench, bool backup_has_right_side) {
   const Route route{.stream = bench.route.stream, .channels = 2, .backup = {{stream_of(1, AudioFormat{2, 48})}}};
   bench.receiver.patch({&route, 1}, bench.cadence.stamp(bench.origin + 10));
   for (int n = 0; n < 200; ++n) {
@@ -21,8 +20,47 @@ bool fails_over(bool backup_has_right_side) {
       bench.deliver(bench.sent(n) + kTransit, Leg::red, stream, bytes);
     }
   }
+  return route;
+}
+
+bool fails_over(bool backup_has_right_side) {
+  ReceiverBench bench(AudioFormat{2, 48});
+  feed(bench, backup_has_right_side);
   bench.run_until(bench.sent(200));
   return !bench.receiver.take_failovers().empty();
+}
+
+/// How many packets of the left side are silent, with no gap reported, after it is reverted.
+std::size_t silent_after_revert(bool right_side_too) {
+  ReceiverBench bench(AudioFormat{2, 48});
+  std::vector routes{feed(bench, true)};
+  bench.run_until(bench.sent(80));
+  CORVANE_ASSERT(!bench.receiver.take_failovers().empty());
+  if (!right_side_too) {
+    routes[0].channels = 1;
+    Route right = routes[0];
+    right.output = right.first_channel = right.backup->first_channel = 1;
+    right.backup->is_selected = true;
+    routes.push_back(right);
+  }
+  bench.receiver.patch(routes, bench.cadence.stamp(bench.origin + 100));
+  bench.run_until(bench.sent(190));
+  bench.finish(200);
+
+  std::vector<std::int64_t> silent = range(100, 200);
+  for (const ReceiverBench::Handed& block : bench.handed) {
+    if (block.route.output == 0 && block.precedence == Precedence::selected && block.content.at(0) != 0)
+      std::erase(silent, block.packet - bench.origin);
+  }
+  for (const Missed& gap : bench.missed())
+    std::erase_if(silent, [&](std::int64_t n) { return gap.first <= n && n < gap.first + gap.packets; });
+  return silent.size();
+}
+
+// tests/bugs/revert-of-part-of-a-route-cuts-the-sound
+TEST(SourcePair, DISABLED_PlaysOnThroughARevertOfOnlyTheSideThatIsMissing) {
+  CORVANE_ASSERT(silent_after_revert(true) == 0);
+  EXPECT_EQ(silent_after_revert(false), 0);
 }
 
 // tests/bugs/half-joined-backup-takes-over

@@ -313,6 +313,37 @@ TEST(ARestore, DISABLED_PlaysALaterStreamUntilItsRoutesSwitch) {
   EXPECT_FALSE(was_silent);
 }
 
+/// The backup has `mics` on 239.1.0.77. That stream has been removed since, and a foreign one patched.
+control::Reply restore_beside_a_guest_on(wire::Ipv4 group) {
+  RunningPlant plant(parsed(std::string(kGig).insert(kGig.find(R"(name = "mics")"), "group = '239.1.0.77', ")));
+  const Backup backup = plant.back_up();
+  must_take(plant.apply(sound(without_stream(plant.show(), "mics"))));
+  const media::Flow flow{{}, {group, 5004}};
+  const media::Stream guest{0, media::AudioFormat{}, {flow, flow}, {{96, 16, 0}}};
+  must_take(plant.ask(Patch{{{.receiver = "amp", .output = 2, .stream = "guest", .foreign = guest}}}));
+  return plant.restore(backup);
+}
+
+// tests/bugs/later-foreign-group-stops-a-restore
+TEST(ARestore, DISABLED_IsNotStoppedByTheGroupOfALaterForeignRoute) {
+  must_take(restore_beside_a_guest_on(wire::Ipv4::of(239, 1, 0, 78)));
+  EXPECT_THAT(restore_beside_a_guest_on(wire::Ipv4::of(239, 1, 0, 77)), IsAcknowledged());
+}
+
+// tests/bugs/new-grandmaster-loses-its-labels
+TEST(ANewGrandmaster, DISABLED_KeepsTheCrewsLabels) {
+  RunningPlant plant(parsed(kGig));
+  must_take(plant.apply(sound(with_labels(plant.show(), std::array{control::Label{"amp", 0, "Left"}}))));
+  const auto is_labelled = [&] {
+    show::Show running = plant.show();
+    return std::ranges::count(amp_of(running).labels.texts, "Left") == 1;
+  };
+  must_take(plant.apply(parsed(kGig)));
+  CORVANE_ASSERT(is_labelled());
+  must_take(plant.apply(parsed(std::string(kGig).insert(kGig.find("outputs"), "grandmaster = true, "))));
+  EXPECT_TRUE(is_labelled());
+}
+
 /// Since the backup, `mix` has been given another file, the rack another name, and its four outputs other levels.
 class LoudBackup : public testing::Test {
  protected:
