@@ -10,4 +10,4 @@
 
 **Cost.** Such an apply is refused until the crew has removed those routes. A restore is still refused if a later foreign route has the *group* of one of its streams. A plant that already has a live route of both kinds under one name gives an export that does not load, until the foreign one is removed.
 
-**Test.** `AForeignName.*`.
+**Test.** `AForeignName.*`. `later-foreign-group-stops-a-restore` is expected to fail.

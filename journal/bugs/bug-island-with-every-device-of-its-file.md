@@ -16,7 +16,7 @@ A crew that takes the controller out of a show, and changes its voters too, must
 
 **Test.** `AnIsland.ThatHasEveryDeviceOfItsFileButNotItsControllerDoesNotLock`, `AnIsland.WhoseFileHasNoControllerDoesNotLockIfItsDisksKnowOfOtherVoters` and `ASecondNight.WithItsControllerOffLocksThoughOtherNodesAreOffToo`.
 
-**Open** (`test_an_island_whose_file_names_nothing_else_does_not_lock`). Three islands have every file, disk and message of a healthy plant:
+**Open** (`test_an_island_whose_file_names_nothing_else_does_not_lock`, and for the last row `test_an_island_on_disks_from_before_an_apply_added_voters_does_not_lock`). Three islands have every file, disk and message of a healthy plant:
 
 | The island | The healthy plant | What `holdover` would cost |
 |---|---|---|

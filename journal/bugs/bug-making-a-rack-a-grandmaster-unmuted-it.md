@@ -12,4 +12,4 @@ Keeping the device was rejected by reading, and not built. A clock's identity ha
 
 **Cost.** The crew must clear those settings and make them again. The crew's labels and output alarms still go with the old device. A store that has been lost knows no settings of a rack that it has not heard.
 
-**Test.** `EndedFork.NoChangeOfGrandmasterDropsAMute`.
+**Test.** `EndedFork.NoChangeOfGrandmasterDropsAMute`. `new-grandmaster-loses-its-labels` and `test_a_rack_that_is_made_a_grandmaster_keeps_its_output_alarms` are expected to fail. The second needs the rig, since a box of the model keeps its table under a new uid.

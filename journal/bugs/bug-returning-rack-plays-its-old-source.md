@@ -12,4 +12,4 @@ Giving the operation a past sample would have needed no new field, but the reply
 **Cost.** A new field of `Ops`, which older racks pass over. Nothing stored changes. At most 64 of a request's receivers are looked at. A returning rack that alone cannot get the new stream is silent, where it played the old one.
 A rack that has begun to play before a controller reaches it keeps its old route until the new stream comes, as any running rack does. So does one whose swap came by an apply.
 
-**Test.** `ARackThatStarts.AfterOneSwapToAStreamThatCameAndDiedIsSilentLikeItsNeighbours`, and `.PlaysItsOldRouteIfOnlyAnotherStreamOfTheRequestHasCome`.
+**Test.** `ARackThatStarts.AfterOneSwapToAStreamThatCameAndDiedIsSilentLikeItsNeighbours`, and `.PlaysItsOldRouteIfOnlyAnotherStreamOfTheRequestHasCome`. `returning-rack-plays-what-an-apply-replaced` is expected to fail: `name_arrivals` reads patches, and not the edits of a version. No fix was tried for that.

@@ -10,4 +10,4 @@
 
 **Cost.** A revert of only part of a route, or one that changes its delay too, still makes a new pair and has the short silence. The `input` alarm is its report.
 
-**Test.** `ABackupSource.PlaysOnThroughARevertToASourceThatStillLacksAnInput`, `.IsRevertedOnceTheMissingInputIsBackOrItHasItselfGone`, and `test_a_revert_to_a_stream_that_still_lacks_an_input_leaves_the_backup_playing`.
+**Test.** `ABackupSource.PlaysOnThroughARevertToASourceThatStillLacksAnInput`, `.IsRevertedOnceTheMissingInputIsBackOrItHasItselfGone`, and `test_a_revert_to_a_stream_that_still_lacks_an_input_leaves_the_backup_playing`. `revert-of-part-of-a-route-cuts-the-sound` is expected to fail, by 20 ms of silence.
