@@ -64,7 +64,7 @@ void name_arrivals(proto::Ops& ops, const Mirror& mirror, const Mirrors& mirrors
         return mirrors.contains(other) && has_proved(mirrors.at(other).table(), op.request(), stream);
       };
       if (std::none_of(others.begin(), others.begin() + std::min(others.size(), kMostAsked), has_it)) continue;
-      proto::Ops::Arrival& arrival = *ops.add_arrivals();
+      proto::Arrival& arrival = *ops.add_arrivals();
       arrival.set_request(op.request());
       arrival.set_stream(stream);
     }

@@ -41,7 +41,7 @@ void end_overtaken_swaps(Table& table, const proto::Op& op) {
   table.put_pages(Table::Kind::kOutgoing, outgoing);
 }
 
-void end_swaps(Table& table, const proto::Ops::Arrival& arrival) {
+void end_swaps(Table& table, const proto::Arrival& arrival) {
   const proto::Receipt* receipt = table.receipt(arrival.request());
   if (!receipt) return;
   Outputs outgoing = table.outgoing();

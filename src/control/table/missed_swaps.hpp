@@ -10,7 +10,7 @@ namespace corvane::control {
 void end_overtaken_swaps(Table& table, const proto::Op& op);
 
 /// Call this after the request has run. Its routes of that stream count as having taken over, as they have elsewhere.
-void end_swaps(Table& table, const proto::Ops::Arrival& arrival);
+void end_swaps(Table& table, const proto::Arrival& arrival);
 
 /// Whether the request has switched that table's outputs to the stream, with proof.
 bool has_proved(const Table& table, RequestKey request, StreamKey stream);

@@ -292,7 +292,7 @@ void RouteClient::take(proto::Op op, LocalTime now, std::optional<media::SampleT
   driver_.before_change(table_, op);
   if (switcher_.held().serial == 0) end_overtaken_swaps(table_, op);
   step(table_, op);
-  for (const proto::Ops::Arrival& arrival : inbox_.arrivals) {
+  for (const proto::Arrival& arrival : inbox_.arrivals) {
     if (switcher_.held().serial == 0 && arrival.request() == op.request()) end_swaps(table_, arrival);
   }
 

@@ -135,7 +135,7 @@ class RouteClient {
     std::optional<std::uint64_t> sequence{};
     std::deque<proto::Op> ops{};
     bool has_more = false;  ///< see proto::Ops
-    google::protobuf::RepeatedPtrField<proto::Ops::Arrival> arrivals{};
+    google::protobuf::RepeatedPtrField<proto::Arrival> arrivals{};
     std::map<RequestKey, LocalTime> tones_heard{};
     std::uint64_t released = 0;
     std::uint64_t heard_on_both = 0;
