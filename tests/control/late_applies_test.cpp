@@ -73,6 +73,30 @@ TEST_F(AStuckApply, DISABLED_StopsNoScene) {
   EXPECT_NE(ask(SaveScene{"song", {rack(0)}}).outcome, Outcome::unavailable);
 }
 
+/// The file writes down the crew's backup source. While it waits, the crew chooses another.
+class ALaterBackup : public WithKeepersAway {
+ protected:
+  StreamId after_a_stuck_apply(bool adds_a_route) {
+    EXPECT_EQ(ask(Edit{Verb::backup, rack(0), 0, "mix-1"}).outcome, Outcome::acknowledged);
+    cut({2, 3});
+    const Request apply = request(ApplyShow{model.edited_file([&](Plant& it) {
+      it.devices[0].feeds[0].backup = {.stream = 1};
+      if (adds_a_route) it.devices[0].feeds.push_back(stereo(2, 3));
+    })});
+    EXPECT_EQ(ask(apply).outcome, Outcome::pending);
+    const Request later = request(Patch{{Edit{Verb::backup, rack(0), 0, "mix-2"}}});
+    ask(later);
+    heal();
+    ask(apply);
+    EXPECT_EQ(ask(later).outcome, Outcome::acknowledged);
+    return playing(0).at(0).backup.value().stream;
+  }
+};
+
+TEST_F(ALaterBackup, OutlastsAStuckApplyThatAddsARoute) { EXPECT_EQ(after_a_stuck_apply(true), 2); }
+
+TEST_F(ALaterBackup, DISABLED_OutlastsAStuckApplyThatAddsNoRoute) { EXPECT_EQ(after_a_stuck_apply(false), 2); }
+
 /// Only rack 2 has saved the apply when the store goes back.
 class AnUncommittedApply : public WithKeepersAway {
  protected:

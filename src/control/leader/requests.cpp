@@ -81,7 +81,10 @@ bool leaves_alone(const proto::Op& op, const Mirror& mirror, const std::set<std:
     if (edit.verb() == proto::Edit::SET && !sets(edit, Setting::lock)) continue;
     const auto next = outputs.lower_bound(edit.route().output());
     const bool names_one = next != outputs.end() && *next - edit.route().output() < std::max(edit.route().count(), 1U);
-    if (names_one || !mirror.has_been_live()) return false;
+    // The file may also write down a backup source that the crew has set, on an output that it need not patch.
+    const bool sets_backup =
+        edit.verb() == proto::Edit::REMOVE_BACKUP || edit.verb() == proto::Edit::BACKUP || edit.route().backup() != 0;
+    if (names_one || sets_backup || !mirror.has_been_live()) return false;
     *routing.mutable_patch()->add_edits() = edit;
   }
   const std::vector<bool> set = outputs_set_by(mirror.outlook_of_routes(), routing);
