@@ -330,7 +330,7 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | `armed-edit-ignores-its-if-version` | open | Its fix was undone: [armed-edit-ignores-its-if-version](bugs/bug-armed-edit-ignores-its-if-version.md) |
 | `recall-undoes-a-revert` | open | Made by a fix, and kept on purpose: [stereo-route-was-half-on-its-backup](bugs/bug-stereo-route-was-half-on-its-backup.md) |
 | `revert-to-a-missing-input-cuts-the-sound` | open in part | Mended for a whole route: [revert-to-a-missing-input-cut-the-sound](bugs/bug-revert-to-a-missing-input-cut-the-sound.md) |
-| `nmos-narrower-stream-still-leaves-the-old` | mended | [nmos-narrower-stream-still-left-the-old](bugs/bug-nmos-narrower-stream-still-left-the-old.md) |
+| `nmos-narrower-stream-still-leaves-the-old` | open in part | Mended after an apply. The fix beyond a crew's patch removed the crew's routes, and was undone: [nmos-narrower-stream-still-left-the-old](bugs/bug-nmos-narrower-stream-still-left-the-old.md) |
 | `recovered-backup-takes-over-late` | mended | [recovered-backup-took-over-late](bugs/bug-recovered-backup-took-over-late.md) |
 | `accept-cable-signal-kills-a-program` | open | Only the advice is corrected: [no-controller-no-accept-cable](bugs/bug-no-controller-no-accept-cable.md) |
 | `returning-rack-plays-its-old-source` | open in part | Mended if a controller reaches the rack first, and the swap was no apply: [returning-rack-plays-its-old-source](bugs/bug-returning-rack-plays-its-old-source.md) |
@@ -369,12 +369,27 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | `earlier-recall-undoes-a-devices-new-delay` | mended | [earlier-recall-undoes-a-later-apply](bugs/bug-earlier-recall-undoes-a-later-apply.md) |
 | `earlier-recall-silences-outputs-that-an-apply-adds` | mended | [earlier-recall-undoes-a-later-apply](bugs/bug-earlier-recall-undoes-a-later-apply.md) |
 | `stuck-apply-blocks-a-racks-patches` | open in part | Scenes, and the apply's own outputs, still wait: [stuck-apply-blocks-a-racks-patches](bugs/bug-stuck-apply-blocks-a-racks-patches.md) |
+| `narrower-nmos-stream-removes-the-crews-route` | mended | Made by a fix: [nmos-narrower-stream-removed-the-crews-route](bugs/bug-nmos-narrower-stream-removed-the-crews-route.md) |
+| `consoles-mute-is-never-sent-behind-two-unmutes` | mended | Made by a fix: [the-consoles-mute-waited-behind-two-unmutes](bugs/bug-the-consoles-mute-waited-behind-two-unmutes.md) |
+| `consoles-mute-waits-a-second-after-a-restart` | mended | Made by a fix: [the-consoles-mute-waited-after-a-restart](bugs/bug-the-consoles-mute-waited-after-a-restart.md) |
+| `consoles-unmute-waits-for-another-racks-setting` | mended | Made by a fix: [the-consoles-unmute-waited-for-a-watch](bugs/bug-the-consoles-unmute-waited-for-a-watch.md) |
+| `recorded-retry-skips-a-rack-that-lacks-it` | mended | Made by a fix: [a-recorded-retry-skipped-a-rack](bugs/bug-a-recorded-retry-skipped-a-rack.md) |
+| `returning-rack-plays-the-source-that-an-apply-replaced` | open | No time: [returning-rack-plays-its-old-source](bugs/bug-returning-rack-plays-its-old-source.md) |
+| `what-if-trusts-a-backup-with-no-input` | mended | [what-if-trusts-a-backup-with-no-input](bugs/bug-what-if-trusts-a-backup-with-no-input.md) |
+| `take-starts-with-a-dead-recorder` | mended | [take-starts-with-a-dead-recorder](bugs/bug-take-starts-with-a-dead-recorder.md) |
+| `foreign-streams-slower-leg-slips` | mended | [foreign-streams-slower-leg-slips](bugs/bug-foreign-streams-slower-leg-slips.md) |
+| `check-calls-a-leaderless-mute-broken` | mended | [check-calls-a-leaderless-mute-broken](bugs/bug-check-calls-a-leaderless-mute-broken.md) |
+| `deploy-keeps-a-swap-whose-holds-are-gone` | mended | Made by a fix: [deploy-swapped-two-renamed-racks](bugs/bug-deploy-swapped-two-renamed-racks.md) |
+| `soundcheck-from-another-card-moves-the-microphone` | mended | [soundcheck-moved-a-microphone](bugs/bug-soundcheck-moved-a-microphone.md) |
+| `restore-sounds-a-stream-that-its-backup-does-not-route` | open | No time: [restore-sounds-a-stream-that-its-backup-does-not-route](bugs/bug-restore-sounds-a-stream-that-its-backup-does-not-route.md) |
+| `stuck-apply-overwrites-a-later-backup` | open in part | What a fix made is mended. No time for the older part: [stuck-apply-overwrites-a-later-backup](bugs/bug-stuck-apply-overwrites-a-later-backup.md) |
+| `revert-of-part-of-a-route-cuts-the-sound` | open | No time: [revert-to-a-missing-input-cut-the-sound](bugs/bug-revert-to-a-missing-input-cut-the-sound.md) |
+| `later-foreign-group-stops-a-restore` | open | No time: [a-reused-foreign-name-spoiled-every-backup](bugs/bug-a-reused-foreign-name-spoiled-every-backup.md) |
 
 ## Leads
 
 None of these has a case. [The swarm's page](mixed-nights-traced.md) has its open nights.
 
-- [The checker's rule for names in a fork](bugs/bug-checker-read-a-name-by-the-other-side-of-a-fork.md) is laxer, with no planted violation and no second reader.
 - Two of 20 large lists of scenes, asked at once, got 503. Clearing the `output` alarm after a card is replaced may cost sound.
 - With over 384 answers held, the oldest is given early, as `pending`. That may break N100.
 - The promise check's `day-sqlite known 881009` asks for a file that its rig was not started with.

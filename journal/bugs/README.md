@@ -129,6 +129,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-a-leaderless-mute-missed-a-renamed-rack](bug-a-leaderless-mute-missed-a-renamed-rack.md) | With no leader, a mute missed a rack that had missed an apply |
 | [bug-a-lost-member-of-etcd-went-unseen](bug-a-lost-member-of-etcd-went-unseen.md) | `what-if` called it safe to switch off a second of etcd's three machines |
 | [bug-a-node-with-no-key-obeyed-anybody](bug-a-node-with-no-key-obeyed-anybody.md) | A node with no key obeyed anybody |
+| [bug-a-recorded-retry-skipped-a-rack](bug-a-recorded-retry-skipped-a-rack.md) | A retry whose outcome the keepers had skipped a rack that lacked it |
 | [bug-a-rehearsal-leaked-into-real-gear](bug-a-rehearsal-leaked-into-real-gear.md) | A rehearsal's addresses and latency reached real gear, by its store and by its export |
 | [bug-a-renamed-standby-was-lost](bug-a-renamed-standby-was-lost.md) | A renamed standby was "lost" once its file had no `was` |
 | [bug-a-reset-evicted-a-spare](bug-a-reset-evicted-a-spare.md) | A reset with other groups took a spare out of its place |
@@ -221,6 +222,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-check-blames-an-older-disks-routes](bug-check-blames-an-older-disks-routes.md) | The checker blamed the routes of an older disk that no controller could reach |
 | [bug-check-blames-an-ordered-native-handover](bug-check-blames-an-ordered-native-handover.md) | The checker blames a handover that was ordered in a native rehearsal |
 | [bug-check-blames-the-night-after-a-swap-of-boxes](bug-check-blames-the-night-after-a-swap-of-boxes.md) | The checker blames the night after two boxes changed places |
+| [bug-check-calls-a-leaderless-mute-broken](bug-check-calls-a-leaderless-mute-broken.md) | `check` called a leaderless mute broken |
 | [bug-check-excuses-a-box-that-leaves](bug-check-excuses-a-box-that-leaves.md) | `check` excused a box that gave up its place unasked |
 | [bug-check-false-alarms](bug-check-false-alarms.md) | `corvane check` broke promises on right nights |
 | [bug-check-forgets-a-second-leader-at-a-fault](bug-check-forgets-a-second-leader-at-a-fault.md) | The checker forgets a second leader if any fault comes while it leads |
@@ -328,6 +330,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-foreign-sdp-plays-own-stream](bug-foreign-sdp-plays-own-stream.md) | Somebody else's SDP on one of the show's groups played the show's stream |
 | [bug-foreign-sender-at-44k-plays-sharp](bug-foreign-sender-at-44k-plays-sharp.md) | A foreign sender that restarted at 44.1 kHz was played 8.8% sharp |
 | [bug-foreign-stream-loses-100-ms](bug-foreign-stream-loses-100-ms.md) | A foreign stream lost 100 ms though a network delivered it |
+| [bug-foreign-streams-slower-leg-slips](bug-foreign-streams-slower-leg-slips.md) | The slower leg of a foreign stream slipped |
 | [bug-forged-copy-raised-no-alarm](bug-forged-copy-raised-no-alarm.md) | A forged or replayed packet was played, and nothing said so |
 | [bug-forgotten-recall-runs-at-a-new-rack](bug-forgotten-recall-runs-at-a-new-rack.md) | A recall that one receiver had forgotten ran again at a new one |
 | [bug-fork-export-lacked-its-patch](bug-fork-export-lacked-its-patch.md) | The export of a fork lacked the routes that had been patched by hand |
@@ -461,6 +464,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-nmos-gave-a-wrong-source-port](bug-nmos-gave-a-wrong-source-port.md) | NMOS gave a native sender's port as 5004, and its packets came from another |
 | [bug-nmos-moved-stream-cannot-be-enabled-again](bug-nmos-moved-stream-cannot-be-enabled-again.md) | A receiver whose activation had followed a moved stream could not be enabled again |
 | [bug-nmos-narrower-stream-leaves-the-old-one-sounding](bug-nmos-narrower-stream-leaves-the-old-one-sounding.md) | An NMOS receiver that went from 8 channels to 2 left outputs 3 to 8 sounding |
+| [bug-nmos-narrower-stream-removed-the-crews-route](bug-nmos-narrower-stream-removed-the-crews-route.md) | A narrower NMOS stream removed a route of the crew's |
 | [bug-nmos-narrower-stream-still-left-the-old](bug-nmos-narrower-stream-still-left-the-old.md) | A narrower NMOS stream left the old one sounding beyond a patch, or after an apply |
 | [bug-nmos-new-stereo-sdp-played-mono](bug-nmos-new-stereo-sdp-played-mono.md) | A stream that was made stereo while its NMOS receiver was disabled played mono |
 | [bug-nmos-old-sdp-describes-a-new-group](bug-nmos-old-sdp-describes-a-new-group.md) | An old SDP was taken to describe another sender's groups |
@@ -613,6 +617,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-restore-returned-a-rack-to-its-replaced-box](bug-restore-returned-a-rack-to-its-replaced-box.md) | A restore brought a removed rack back on a box that had been replaced |
 | [bug-restore-silenced-a-senders-spare](bug-restore-silenced-a-senders-spare.md) | A restore silenced a sender's spare that had addresses of its own |
 | [bug-restore-sounded-a-feed-before-its-mute](bug-restore-sounded-a-feed-before-its-mute.md) | A restore brought a loud file back before the mute that went with it |
+| [bug-restore-sounds-a-stream-that-its-backup-does-not-route](bug-restore-sounds-a-stream-that-its-backup-does-not-route.md) | A restore sounds a stream that its backup does not route |
 | [bug-retried-sheet-listed-changes](bug-retried-sheet-listed-changes.md) | A sheet that was sent again listed a change, said "acknowledged", and did not make it |
 | [bug-retries-across-the-upgrade-from-1477d47](bug-retries-across-the-upgrade-from-1477d47.md) | After an upgrade from 1477d47, the retry of an apply was refused, and that of a scene's save took effect again |
 | [bug-retries-after-a-lost-store](bug-retries-after-a-lost-store.md) | Two retries got wrong answers after a lost store |
@@ -700,6 +705,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-stored-settings-outlive-an-upgrade](bug-stored-settings-outlive-an-upgrade.md) | Settings that an earlier build had stored held no cable to its length |
 | [bug-streams-without-tags](bug-streams-without-tags.md) | Some packets had no tags: a guest was played, or the real sender was not |
 | [bug-stuck-apply-blocks-a-racks-patches](bug-stuck-apply-blocks-a-racks-patches.md) | An apply that waited for its keepers stopped every patch and gain of a rack |
+| [bug-stuck-apply-overwrites-a-later-backup](bug-stuck-apply-overwrites-a-later-backup.md) | An apply that waited for its keepers overwrites a later backup source |
 | [bug-superseded-apply-leaves-its-patch](bug-superseded-apply-leaves-its-patch.md) | An apply that had given way still took a route from its receiver |
 | [bug-superseded-at-a-removed-receiver](bug-superseded-at-a-removed-receiver.md) | A superseded recall became acknowledged |
 | [bug-superseded-cue-played-all-the-same](bug-superseded-cue-played-all-the-same.md) | A cue that "did not switch" played on, as a route that no list showed |
@@ -723,6 +729,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-take-over-lapses-after-a-start](bug-take-over-lapses-after-a-start.md) | A take-over for a grandmaster that had just started was acknowledged, and lapsed |
 | [bug-take-over-spent-on-an-old-estimate](bug-take-over-spent-on-an-old-estimate.md) | An order to take over was lost just after a long cut |
 | [bug-take-over-to-a-device](bug-take-over-to-a-device.md) | A take-over was acknowledged by a device |
+| [bug-take-starts-with-a-dead-recorder](bug-take-starts-with-a-dead-recorder.md) | A take started with a dead recorder |
 | [bug-takeover-fails-with-no-alarm](bug-takeover-fails-with-no-alarm.md) | A takeover was `failing` for 5 s, with no reason given |
 | [bug-takeover-on-a-segment-cost-the-lock](bug-takeover-on-a-segment-cost-the-lock.md) | Behind transparent switches, a takeover cost the lock |
 | [bug-test-relay-reads-the-header-as-sound](bug-test-relay-reads-the-header-as-sound.md) | A test's relay took the RTP header extension for sound |
@@ -730,9 +737,12 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-thawed-leader-answers](bug-thawed-leader-answers.md) | A deposed leader that was resumed listed old routes, and overwrote the NMOS registry |
 | [bug-thawed-sender-overflowed-a-port](bug-thawed-sender-overflowed-a-port.md) | A thawed sender knocked packets out of another's stream |
 | [bug-the-console-misled](bug-the-console-misled.md) | The console misled in eleven small ways |
+| [bug-the-consoles-mute-waited-after-a-restart](bug-the-consoles-mute-waited-after-a-restart.md) | After a restart, the console's mute waited up to a second |
+| [bug-the-consoles-mute-waited-behind-two-unmutes](bug-the-consoles-mute-waited-behind-two-unmutes.md) | The console's mute was not sent behind two unmutes |
 | [bug-the-consoles-new-request-was-taken-for-a-retry](bug-the-consoles-new-request-was-taken-for-a-retry.md) | After a lost store, the console's next change waited for the keepers |
 | [bug-the-consoles-second-mute-ended-its-first](bug-the-consoles-second-mute-ended-its-first.md) | With no leader, the console's second mute ended its first |
 | [bug-the-consoles-unmute-overtook-its-gain](bug-the-consoles-unmute-overtook-its-gain.md) | The console's unmute overtook the gain before it |
+| [bug-the-consoles-unmute-waited-for-a-watch](bug-the-consoles-unmute-waited-for-a-watch.md) | The console's unmute waited for a Watch on another rack |
 | [bug-the-show-log-called-a-hidden-fault-over](bug-the-show-log-called-a-hidden-fault-over.md) | The show log called a fault over while it lasted, and never ended others |
 | [bug-the-wrong-show-was-set-aside](bug-the-wrong-show-was-set-aside.md) | `show keep` and `show reset` exported the wrong show |
 | [bug-tidied-was-swaps-the-disks](bug-tidied-was-swaps-the-disks.md) | Deleting a renumbering's `was` lines gives a rack its neighbour's disk |
@@ -789,6 +799,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-what-if-gives-a-controller-its-own-cables](bug-what-if-gives-a-controller-its-own-cables.md) | `what-if` gave a controller cables of its own, though it ran on the desk |
 | [bug-what-if-ignored-etcds-quorum](bug-what-if-ignored-etcds-quorum.md) | `what-if` said `protected` of a machine that might hold etcd's quorum |
 | [bug-what-if-missed-a-change-just-armed](bug-what-if-missed-a-change-just-armed.md) | `what-if` missed a change that had just been armed |
+| [bug-what-if-trusts-a-backup-with-no-input](bug-what-if-trusts-a-backup-with-no-input.md) | `what-if` counted on a backup with no input |
 | [bug-wide-device-missed-a-clip](bug-wide-device-missed-a-clip.md) | A device with over 128 channels could miss a short clip |
 | [bug-wide-route-never-fails-over](bug-wide-route-never-fails-over.md) | A route that was wider than its sound card never stayed on its backup |
 | [bug-wider-stream-undoes-edits](bug-wider-stream-undoes-edits.md) | A wider stream undid the crew's edits |
