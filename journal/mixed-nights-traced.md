@@ -89,3 +89,13 @@ seeds.txt has 59 nights that still fail. These left it because their causes were
 | 581001892 | ack: all was healed, but a request was still pending |
 | 581001922 | ack: all was healed, but a request was still pending |
 | 581001942 | election: gm-2 had not taken over, 2.00 s after the grandmaster failed |
+
+## After they were traced
+
+Most of those nights have since been traced: [outcomes](changed-outcomes-traced.md), [sound](wrong-sound-nights.md), [clocks](clock-nights.md) and [pending requests](pending-nights.md).
+seeds.txt now has 54 that fail, the fresh ones included.
+
+These pass only because the fixes changed their timing. **Their causes are not mended,** and some have no expected failure left:
+541000038, 541000047, 553000713, 570000243, 580000450, 581000169, 581000699, 581000736, 581001509, 581001892 and 880100029. 793100029 and 793100099 pass too, and were never traced.
+
+At `f0fd42ac`, 7 of 1,000 `--mixed` nights from 582000000 failed. The five that we replayed at `e5dcdfcc` fail there too.

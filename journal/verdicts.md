@@ -409,6 +409,7 @@ None of these has a case. [The swarm's page](mixed-nights-traced.md) has its ope
 - In 580001437 a withdrawal stays `refused`, though it ran at two racks whose disks were then lost.
 - In the promise check's `day-sqlite mixed 62`, a rack played at 8 ms when the show's latency was 5.
 - By reading: a revert while the backup sends zeros may succeed though the first source lacks an input. A controller asks etcd's survivors only once as it starts.
+- By reading: calls that wait for the store to save a `pending` request do not count against the 384 that may be held, so a flood might delay a mute. A later delay of 0 may be lost under a stuck apply.
 - One native night of three with stops of 1.5 s broke `election`.
 
 These nights of the clocks are traced, and not mended:
