@@ -111,7 +111,8 @@ void keep_card_inputs(const Show& current, Show& next) {
   for (std::size_t each = 0; each < former.size(); ++each) {
     Stream& stream = next.streams[each];
     CardInputs& inputs = stream.card_inputs = named_by(stream);
-    const std::size_t in_use = each < used.size() ? std::min(used[each].size(), former[each].size()) : 0;
+    const bool stays = each < used.size() && current.streams[each].sender == stream.sender;
+    const std::size_t in_use = stays ? std::min(used[each].size(), former[each].size()) : 0;
     while (inputs.size() < std::min(in_use, width_of(stream))) inputs.push_back(former[each][inputs.size()]);
     for (const std::uint16_t input : inputs) cards[stream.sender].take(input);
   }

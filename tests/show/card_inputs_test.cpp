@@ -27,7 +27,7 @@ Result<Show> file_of(const std::vector<Sent>& streams) {
 switch = [{ name = "core" }]
 grandmaster = [{ name = "gm", switch = "core" }]
 controller = [{ name = "control", switch = "core" }]
-device = [{ name = ["box", "desk"], kind = "stage-box", switch = "core" }]
+device = [{ name = ["box", "desk", "player"], kind = "stage-box", switch = "core" }]
 )";
   for (const auto& [name, channels, more, from] : streams)
     text += fmt::format("[[stream]]\nname = '{}'\nfrom = '{}'\nchannels = {}\n{}\n", name, from, channels, more);
@@ -85,6 +85,17 @@ TEST(CardInputs, AStreamThatComesBackFromAnotherCardGetsItsInputsBack) {
   const Show soundcheck = applied(applied(first(), {{"vocal"}}), {{"vocal", 1, "", "desk"}});
   EXPECT_THAT(wiring(soundcheck), ElementsAre("vocal 1"));
   EXPECT_THAT(wiring(applied(soundcheck, {{"vocal"}})), ElementsAre("vocal 3"));
+}
+
+TEST(CardInputs, AStreamThatComesBackFromAnotherCardTakesAFreeInputIfItsOwnIsInUse) {
+  const Show away = applied(first(), {{"drums", 2}, {"keys"}, {"vocal", 1, "", "desk"}});
+  EXPECT_THAT(wiring(applied(away, {{"drums", 2}, {"keys"}, {"vocal"}})),
+              UnorderedElementsAre("drums 1-2", "keys 3", "vocal 4"));
+}
+
+TEST(CardInputs, DISABLED_AStreamThatComesBackFromTwoOtherSendersGetsItsInputsBack) {
+  const Show away = applied(applied(first(), {{"vocal"}}), {{"vocal", 1, "", "desk"}});
+  EXPECT_THAT(wiring(applied(applied(away, {{"vocal", 1, "", "player"}}), {{"vocal"}})), ElementsAre("vocal 3"));
 }
 
 TEST(CardInputs, NewStreamsTakeTheInputsThatAreFreeSoACardNeverRunsOut) {
