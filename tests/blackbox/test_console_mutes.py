@@ -2,9 +2,10 @@
 
 import pytest
 from browser import chromium
-from live import eventually
+from live import eventually, sleep
 from patching import ask, patchable
 from test_console_handling import BE_PATIENT
+from test_successor_clients import is_open, should
 
 pytestmark = pytest.mark.rig
 
@@ -25,6 +26,19 @@ INHERIT_THE_UNMUTE = """
     if (!options?.body?.includes('"muted":false')) return real(url, options);
     const [status, answer] = answers.shift() ?? (await new Promise(() => (window.isFollowed = true)));
     return new Response(JSON.stringify(answer), { status });
+  };"""
+
+FAIL_TO_READ_THE_SCENE = """
+  const real = window.fetch;
+  window.fetch = (url, options) => (url.endsWith("/scenes/song") ? Promise.reject(new TypeError("gone")) : real(url, options));"""
+
+# The controller holds the answer to a pending unmute for as long as it was asked to, which here is for ever.
+HOLD_THE_UNMUTE = """
+  const real = window.fetch;
+  window.fetch = async (url, options) => {
+    const answer = await real(url, options);
+    if (options?.body?.includes('"muted":false')) window.wasSent = answer.ok;
+    return options?.body?.includes('"muted":false') && answer.ok && !url.includes("wait_ms=0") ? new Promise(() => {}) : answer;
   };"""
 
 
@@ -87,3 +101,28 @@ def test_a_mute_does_not_wait_for_an_unmute_that_the_new_leader_has_accepted(des
     page.until(lambda: page.run("return window.isFollowed"))
     page.press("Mute array:1")
     eventually(lambda: is_muted(api, 1))
+
+
+def test_an_unmute_waits_for_a_recall_whose_scene_could_not_be_read(desk):
+    page, api = desk
+    page.go("patch")
+    page.type("[aria-label='Scene name']", "song\n")
+    page.shows("#news", "Save song: acknowledged")
+    page.run(FAIL_TO_READ_THE_SCENE)
+    page.press("Recall")
+    put_off(page, api, "Recall now", "keep_delays")
+    page.go("outputs")
+    unmute_all(page)
+    sleep(2)
+    assert is_muted(api, 2)
+
+
+@is_open
+def test_a_mute_does_not_wait_for_the_outcome_of_an_unmute(desk):
+    page, api = desk
+    page.run(HOLD_THE_UNMUTE)
+    unmute_all(page)
+    page.until(lambda: page.run("return window.wasSent"))
+    page.press("Mute array:1")
+    sleep(2)
+    should(is_muted(api, 1), "the mute has not been sent")

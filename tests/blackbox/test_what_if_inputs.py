@@ -5,6 +5,7 @@ from guests import API
 from model_card import plug_in
 from namespaces import open_hall
 from product import CORVANE, as_file
+from test_successor_clients import is_open, should
 
 SHOW = """
 latency = "2s"
@@ -16,10 +17,9 @@ route = [{ stream = "mix", to = "amp", backup = "spare", backup_first_channel = 
 """
 
 
-@pytest.mark.parametrize("channel, forecast", [(1, "plays on from its other source"), (2, "the sender stops")])
-def test_a_backup_with_no_input_is_not_counted_on(tmp_path, monkeypatch, channel, forecast):
+def await_forecast(tmp_path, monkeypatch, text, forecast):
     plug_in(tmp_path, monkeypatch, stereo="only capture")
-    show = as_file(SHOW % channel, tmp_path / "show.toml")
+    show = as_file(text, tmp_path / "show.toml")
     with open_hall(tmp_path) as hall:
         hall.add_bridges()
         control = hall.add_machine("control", 3)
@@ -38,3 +38,15 @@ def test_a_backup_with_no_input_is_not_counted_on(tmp_path, monkeypatch, channel
             return arrives and forecast in ask("what-if", "power-off", "node=desk")
 
         hall.pace.wait_for(fits, 60, lambda: ask("what-if", "power-off", "node=desk"))
+        return ask("what-if", "power-off", "node=desk")
+
+
+@pytest.mark.parametrize("channel, forecast", [(1, "plays on from its other source"), (2, "the sender stops")])
+def test_a_backup_with_no_input_is_not_counted_on(tmp_path, monkeypatch, channel, forecast):
+    await_forecast(tmp_path, monkeypatch, SHOW % channel, forecast)
+
+
+@is_open
+def test_the_half_of_a_route_whose_backup_has_an_input_plays_on(tmp_path, monkeypatch):
+    said = await_forecast(tmp_path, monkeypatch, SHOW.replace("channels = 1", "channels = 2") % 1, "the sender stops")
+    should("plays on from its other source" in said, said)

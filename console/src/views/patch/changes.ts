@@ -126,8 +126,8 @@ const open: Open[] = [];
 const isApply = ({ path }: Change) => /^\/(show|sheet|restore|labels|streams\/.*)$/.test(path);
 const mayTouchAny = (change: Change) => change.path.startsWith("/scenes/") || isApply(change);
 const isMute = ({ label }: Change) => label.startsWith("Mute");
-const isInaudible = ({ label, path, touches }: Change) =>
-  /^(Watch|Unwatch|Lock|Unlock) /.test(label) || path === "/labels" || (path.startsWith("/scenes/") && !touches);
+const isInaudible = ({ label, path }: Change) =>
+  /^(Watch|Unwatch|Lock|Unlock) /.test(label) || path === "/labels" || (path.startsWith("/scenes/") && !label.startsWith("Recall"));
 const reachOf = (change: Change) => change.sets ?? change.touches ?? (mayTouchAny(change) ? [anyOutputs] : []);
 
 /** `one` is the earlier. A mute waits only for unmutes, and an unmute only for what changes the sound. */
