@@ -50,3 +50,16 @@ The same trials, with `f7a7247f` alternating three times with `6ffae2d2`.
 | A small amplifier, playing | 4.5, 4.1, 4.1% | **5.1**, 4.3, 3.8% |
 
 No sample was wrong. Every median lies within the old range. The gaps of the first pair are not traced.
+
+## With the last fixes to reverts and foreign legs
+
+The same trials, with `f7a7247f` alternating three times with `0833d247`.
+
+| Trial | Before | After |
+|---|---|---|
+| Sending 100 streams | 55.9, 66.3, 66.7% | 60.1, 68.5, **81.1**% |
+| Sending 64 that are heard | 42.9, 44.8, 47.4% | 40.5, **48.4**, 45.5% |
+| Receiving those 64 | 31.0, 36.7, 40.6% | 36.2, 39.0, 40.2% |
+| A small amplifier, playing | 3.6, 4.2, 4.6% | 4.0, 4.4, 3.5% |
+
+No run had a gap or a wrong sample. Sending 100 took more in every pair, by 2 to 14 points, which is not traced.

@@ -385,6 +385,11 @@ A mended bug's page names its test. [The known issues](../docs/known-issues.md) 
 | `stuck-apply-overwrites-a-later-backup` | open in part | What a fix made is mended. No time for the older part: [stuck-apply-overwrites-a-later-backup](bugs/bug-stuck-apply-overwrites-a-later-backup.md) |
 | `revert-of-part-of-a-route-cuts-the-sound` | open | No time: [revert-to-a-missing-input-cut-the-sound](bugs/bug-revert-to-a-missing-input-cut-the-sound.md) |
 | `later-foreign-group-stops-a-restore` | open | No time: [a-reused-foreign-name-spoiled-every-backup](bugs/bug-a-reused-foreign-name-spoiled-every-backup.md) |
+| `consoles-unmute-overtakes-its-recall` | mended | [the-consoles-unmute-overtook-its-recall](bugs/bug-the-consoles-unmute-overtook-its-recall.md) |
+| `stream-cannot-return-to-a-card-whose-input-is-taken` | mended | Made by a fix: [stream-could-not-return-to-its-card](bugs/bug-stream-could-not-return-to-its-card.md) |
+| `soundcheck-on-two-machines-moves-the-microphone` | open | No time: [two-moves-lose-a-card-input](bugs/bug-two-moves-lose-a-card-input.md) |
+| `consoles-mute-waits-for-a-fresh-unmutes-answer` | open | No time: [the-consoles-mute-waits-for-an-unmutes-answer](bugs/bug-the-consoles-mute-waits-for-an-unmutes-answer.md) |
+| `what-if-calls-a-half-backed-route-silent` | open | Made by a fix. No time: [what-if-calls-a-half-backed-route-silent](bugs/bug-what-if-calls-a-half-backed-route-silent.md) |
 
 ## Leads
 
@@ -410,6 +415,8 @@ None of these has a case. [The swarm's page](mixed-nights-traced.md) has its ope
 - In the promise check's `day-sqlite mixed 62`, a rack played at 8 ms when the show's latency was 5.
 - By reading: a revert while the backup sends zeros may succeed though the first source lacks an input. A controller asks etcd's survivors only once as it starts.
 - By reading: calls that wait for the store to save a `pending` request do not count against the 384 that may be held, so a flood might delay a mute. A later delay of 0 may be lost under a stuck apply.
+- The checker's allowance for a mute with no leader is wider than its reason: it needs no delivery, and an unmute with no leader does not end it.
+- By reading: `deploy` does not check a node that is renamed back to its first name.
 - One native night of three with stops of 1.5 s broke `election`.
 
 These nights of the clocks are traced, and not mended:

@@ -703,6 +703,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-store-file-alone-is-empty](bug-store-file-alone-is-empty.md) | After a clean stop the store's file held nothing |
 | [bug-store-revives-a-route-that-has-given-way](bug-store-revives-a-route-that-has-given-way.md) | The store brought back a route that had given way |
 | [bug-stored-settings-outlive-an-upgrade](bug-stored-settings-outlive-an-upgrade.md) | Settings that an earlier build had stored held no cable to its length |
+| [bug-stream-could-not-return-to-its-card](bug-stream-could-not-return-to-its-card.md) | A stream could not return to a card whose input was taken |
 | [bug-streams-without-tags](bug-streams-without-tags.md) | Some packets had no tags: a guest was played, or the real sender was not |
 | [bug-stuck-apply-blocks-a-racks-patches](bug-stuck-apply-blocks-a-racks-patches.md) | An apply that waited for its keepers stopped every patch and gain of a rack |
 | [bug-stuck-apply-overwrites-a-later-backup](bug-stuck-apply-overwrites-a-later-backup.md) | An apply that waited for its keepers overwrites a later backup source |
@@ -739,9 +740,11 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-the-console-misled](bug-the-console-misled.md) | The console misled in eleven small ways |
 | [bug-the-consoles-mute-waited-after-a-restart](bug-the-consoles-mute-waited-after-a-restart.md) | After a restart, the console's mute waited up to a second |
 | [bug-the-consoles-mute-waited-behind-two-unmutes](bug-the-consoles-mute-waited-behind-two-unmutes.md) | The console's mute was not sent behind two unmutes |
+| [bug-the-consoles-mute-waits-for-an-unmutes-answer](bug-the-consoles-mute-waits-for-an-unmutes-answer.md) | The console's mute waits for an unmute's answer |
 | [bug-the-consoles-new-request-was-taken-for-a-retry](bug-the-consoles-new-request-was-taken-for-a-retry.md) | After a lost store, the console's next change waited for the keepers |
 | [bug-the-consoles-second-mute-ended-its-first](bug-the-consoles-second-mute-ended-its-first.md) | With no leader, the console's second mute ended its first |
 | [bug-the-consoles-unmute-overtook-its-gain](bug-the-consoles-unmute-overtook-its-gain.md) | The console's unmute overtook the gain before it |
+| [bug-the-consoles-unmute-overtook-its-recall](bug-the-consoles-unmute-overtook-its-recall.md) | The console's unmute overtook its recall |
 | [bug-the-consoles-unmute-waited-for-a-watch](bug-the-consoles-unmute-waited-for-a-watch.md) | The console's unmute waited for a Watch on another rack |
 | [bug-the-show-log-called-a-hidden-fault-over](bug-the-show-log-called-a-hidden-fault-over.md) | The show log called a fault over while it lasted, and never ended others |
 | [bug-the-wrong-show-was-set-aside](bug-the-wrong-show-was-set-aside.md) | `show keep` and `show reset` exported the wrong show |
@@ -758,6 +761,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-two-exchanges-bore-out-a-bad-one](bug-two-exchanges-bore-out-a-bad-one.md) | Two exchanges that came together bore out a bad one |
 | [bug-two-false-holdovers](bug-two-false-holdovers.md) | Two clocks said holdover while over a sample out |
 | [bug-two-gst-sources-shred-one-output](bug-two-gst-sources-shred-one-output.md) | Two GStreamer sources on one output each lost half of its sound |
+| [bug-two-moves-lose-a-card-input](bug-two-moves-lose-a-card-input.md) | A stream that had two other senders returns on another microphone |
 | [bug-two-nights-with-edits-and-latencies](bug-two-nights-with-edits-and-latencies.md) | Two nights of `--edits --latency --armed` |
 | [bug-two-routes-overlapped-as-a-box-changed-places](bug-two-routes-overlapped-as-a-box-changed-places.md) | Two routes overlapped as a box changed its place |
 | [bug-two-stores-gave-one-retry-two-outcomes](bug-two-stores-gave-one-retry-two-outcomes.md) | Two stores gave one retry two outcomes |
@@ -794,6 +798,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-waiting-route-falls-silent](bug-waiting-route-falls-silent.md) | An old route that waited for its successor fell silent at an apply |
 | [bug-waiting-unmute-blamed-a-network](bug-waiting-unmute-blamed-a-network.md) | An unmute that waited for an old source blamed the red network |
 | [bug-wav-ignored-behind-transparent-switches](bug-wav-ignored-behind-transparent-switches.md) | A rehearsal with no boundary switch acknowledged a new `wav`, and ignored it |
+| [bug-what-if-calls-a-half-backed-route-silent](bug-what-if-calls-a-half-backed-route-silent.md) | `what-if` calls a route silent though half of it would play on |
 | [bug-what-if-forgets-an-outgoing-route](bug-what-if-forgets-an-outgoing-route.md) | `what-if` forgot the route that played behind a pending patch |
 | [bug-what-if-forgot-armed-changes](bug-what-if-forgot-armed-changes.md) | `what-if` called a cut safe though an armed change needed that box |
 | [bug-what-if-gives-a-controller-its-own-cables](bug-what-if-gives-a-controller-its-own-cables.md) | `what-if` gave a controller cables of its own, though it ran on the desk |
