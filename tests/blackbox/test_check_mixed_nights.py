@@ -121,14 +121,23 @@ def test_an_apply_that_drops_the_files_route_does_not_end_the_crews_under_a_swap
     "seed",
     [
         pytest.param(560_007_618, id="a-keep-fills-an-output-that-a-recall-had-cleared"),
-        pytest.param(560_007_934, id="two-stores-take-one-request-in-the-same-instant"),
         pytest.param(560_007_615, id="a-box-that-is-added-again-goes-by-its-file"),
-        pytest.param(560_000_028, id="a-cue-takes-the-middle-out-of-an-applys-route"),
         pytest.param(580_002_319, id="a-route-of-an-unforeseen-stream-ends-before-it-begins"),
     ],
 )
 def test_the_checker_raises_no_false_alarm_when(seed):
     assert_all_hold(seed, 1, "--mixed", voters=())
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(560_007_934, id="two-stores-take-one-request-in-the-same-instant"),
+        pytest.param(560_000_028, id="a-cue-takes-the-middle-out-of-an-applys-route"),
+    ],
+)
+def test_nor_with_two_stores_when(seed):
+    assert_all_hold(seed, 1, "--mixed", "--two-stores", voters=())
 
 
 def test_a_change_of_latency_is_judged_by_the_retry_that_made_it():

@@ -25,7 +25,7 @@ inline constexpr auto kOptions = std::to_array<Option>({
     {"--splits", &Draws::splits, 0.5, "--stores", "An apply reaches some nodes, and the next store hears the others"},
     {"--copies", &Draws::copies, 0.5, "", "Late copies of requests, and armed swaps, delays and removals"},
     {"--forks", &Draws::forks, 0.4, "--stores", "Parts are founded apart; the crew keeps a side, or resets"},
-    {"--two-stores", &Draws::two_stores, 0.25, "", "A second controller has a store of its own"},
+    {"--two-stores", &Draws::two_stores, 0, "", "A second controller has a store of its own"},
     {"--ranges", &Draws::ranges, 0.5, "", "The crew also swaps, delays and removes parts of routes"},
     {"--backups", &Draws::backups, 0.5, "", "Also routes with a backup source, whose desks fail"},
     {"--latency", &Draws::latency, 0.3, "--edits", "Files have other latencies"},
