@@ -7,7 +7,6 @@
 #include "api/transport.hpp"
 #include "api/views.hpp"
 #include "api/zone_limit.hpp"
-#include "control/early_cues.hpp"
 #include "control/limits.hpp"
 #include "control/table/settings.hpp"
 #include "show/names.hpp"
@@ -102,8 +101,7 @@ class Changes {
       if (reply.reason == control::kBeingRead && waited < kLongestReading)
         return service_.server->after(1ms, [=, this] { submit_with(call, submission, urgency, waited + 1ms); });
       const Duration patience = reply.order == 0 ? std::max(wait, kLeastWaitForRefusal) : wait;
-      const bool needs_retry = reply.refusal == control::Refusal::id_reused ||
-                               reply.reason.starts_with(control::kHeld) || reply.reason == control::kMakingRoom;
+      const bool needs_retry = reply.refusal == control::Refusal::id_reused || reply.reason.starts_with(control::kHeld);
       if (reply.outcome != Outcome::unavailable || !needs_retry || waited >= patience)
         return answer_or_hold(call, reply, patience);
       service_.server->after(kBetweenRetries,

@@ -4,7 +4,7 @@ import json
 import sys
 
 import pytest
-from guests import API, GEAR
+from guests import API
 from nmos import CONNECTION, NODE
 from pace import at_paces
 from product import CORVANE
@@ -84,104 +84,8 @@ def pair(hall):
 
 
 @at_paces("deadlines")
-def test_a_scheduled_activation_is_at_its_receiver_where_a_successor_can_cancel_it(pair):
+def test_a_standby_arms_nothing_and_sends_no_reply_to_osc(pair):
     leader, standby = pair
     assert standby.machine.run(sys.executable, "-c", REPLIES_TO_OSC).stdout == "nothing\n"
-
-    assert leader.schedule(7, 3600, "wide") == 202  # It would take too much room for so long, and is not armed.
-    assert [leader.schedule(output, 3600) for output in (3, 5)] == [202, 202]
-    leader.program.await_that(lambda: len(leader.armed()) == 2)
-    armed = leader.armed()
-    assert [each.split("-")[2] for each in armed] == ["3", "5"]
-    leader.program.interrupt()
-    standby.program.await_that(lambda: standby.has_heard_all() and standby.armed() == armed)
-    assert standby.stage(3, {"master_enable": False}) == 423
-    standby.program.await_that(lambda: standby.stage(3, {"activation": {"mode": None}}) == 200)
-    assert standby.armed() == armed[1:]
-
-
-@at_paces("deadlines")
-def test_an_early_cue_follows_the_patch_there_and_back(pair):
-    leader, _ = pair
     assert leader.schedule(3, 3600) == 202
-    for words in ("add", "music:2", "amp:3"), ("remove", "amp:3"):
-        before = leader.program.await_that(leader.armed)
-        assert leader.machine.run(CORVANE, "route", *words, "--controller", API).returncode == 0
-        leader.program.await_that(lambda: len(armed := leader.armed()) == 1 and armed != before)
-
-
-THIN_GEAR = GEAR.replace("outputs = 8", 'outputs = 72, link = { rate = "100M" }')
-BANDS = MUSIC + ', { name = "band-{1..9}", from = "box", channels = 8 }'
-ROUTE = '{ stream = "music", to = "amp" }'
-
-
-def with_a_link_full_of_cues(hall):
-    plant = EditedPlant(hall, BANDS, ROUTE, THIN_GEAR)
-    leader, standby = leader_and_standby(plant)
-    leader.program.await_that(lambda: "A second controller is running" in str(leader.get("health")))
-    for number in range(1, 9):
-        assert leader.schedule(8 * number + 1, 3600, f"band-{number}") == 202
-    return plant, leader, standby
-
-
-@at_paces("deadlines")
-@pytest.mark.parametrize("by", ["route", "show"])
-def test_narrow_activations_that_are_far_ahead_leave_room_for_a_patch(hall, by):
-    plant, leader, _ = with_a_link_full_of_cues(hall)
-    armed = leader.armed()
-
-    edits = [{"action": "add", "stream": f"band-{n}", "receiver": "amp", "output": n, "channels": 1} for n in range(1, 10)]
-    body = json.dumps({"id": "too-much", "edits": edits})
-    leader.program.await_that(lambda: "would carry" in leader.machine.run("curl", "-s", "-d", body, f"http://{API}/api/v1/routes").stdout)
-    leader.program.await_that(lambda: len(set(leader.armed()) - set(armed)) >= len(armed))
-
-    wider = plant.write("wider.toml", BANDS, ROUTE + ', { stream = "band-9", to = "amp", output = 3, channels = 1 }', THIN_GEAR)
-    words = ("add", "band-9:1", "amp:3", "--wait", "1") if by == "route" else ("apply", wider)
-    done = leader.machine.run(CORVANE, by, *words, "--controller", API)
-    assert "band-9" in str(leader.get("routes")), done.stdout + done.stderr
-
-
-class StillOpen(Exception):
-    pass
-
-
-is_open = pytest.mark.xfail(reason="an open bug", strict=True, raises=StillOpen)
-
-
-def should(holds, seen):
-    if not holds:
-        raise StillOpen(seen)
-
-
-@is_open
-@at_paces("deadlines")
-def test_a_successor_knows_of_a_wide_activation_that_is_far_ahead(pair):
-    leader, standby = pair
-    assert leader.schedule(7, 3600, "wide") == 202
-    leader.program.interrupt()
-    standby.program.await_that(standby.has_heard_all)
-    if standby.stage(7, {"master_enable": False}) == 200:
-        raise StillOpen
-
-
-@is_open
-@at_paces("deadlines")
-def test_a_successor_knows_what_was_staged(pair):
-    leader, standby = pair
-    assert leader.stage(3, {"master_enable": True}) == 200
-    leader.program.interrupt()
-    standby.program.await_that(standby.has_heard_all)
-    _, staged = standby.send(f"{CONNECTION}/single/receivers/{standby.id_of('receivers', 'amp:3')}/staged")
-    should(staged["master_enable"], staged)
-
-
-@is_open
-@at_paces("deadlines")
-def test_a_successor_makes_room_for_a_patch_among_activations_that_are_far_ahead(hall):
-    _, leader, standby = with_a_link_full_of_cues(hall)
-    armed = leader.program.await_that(lambda: len(armed := leader.armed()) == 8 and armed)
-    leader.program.interrupt()
-    standby.program.await_that(lambda: standby.has_heard_all() and standby.armed() == armed)
-    done = standby.machine.run(CORVANE, "route", "add", "band-9:1", "amp:3", "--wait", hall.pace.limit(30), "--controller", API)
-    should("would carry" not in done.stdout + done.stderr, done)
-    assert "band-9" in str(standby.get("routes"))
+    assert leader.armed() == []

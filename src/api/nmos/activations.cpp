@@ -6,7 +6,6 @@
 
 #include "api/nmos/connections.hpp"
 #include "api/nmos/parameters.hpp"
-#include "control/early_cues.hpp"
 
 namespace corvane::api::nmos {
 namespace {
@@ -95,10 +94,8 @@ void Connections::begin(const Ticket& ticket) {
   ticket->found_at = *time_;
   diary_.write(ticket->terminal->id, ticket.get(), [=, this](bool saved) {
     if (!saved) return abandon(ticket, {503, "the controller cannot save the activation; try again"});
-    early_cues_.await(is_under_way(ticket) ? keep_early_cue(*ticket) : "", StatusPoller::now() + kPatience, [=, this] {
-      std::exchange(ticket->done, {})({202, ticket->staged});
-      wait_for_time(ticket);
-    });
+    std::exchange(ticket->done, {})({202, ticket->staged});
+    wait_for_time(ticket);
   });
 }
 
@@ -113,7 +110,6 @@ void Connections::wait_for_time(const Ticket& ticket) {
     ticket->found_at = *time_;
     diary_.write(ticket->terminal->id, ticket.get());
   }
-  keep_early_cue(*ticket);
   // In steps, because this machine's clock drifts from show time.
   service_.server->after(left > 0s ? std::min<Duration>(left, 1s) : 10 * kGlance,
                          [this, ticket] { refresh([=, this] { wait_for_time(ticket); }); });
@@ -164,10 +160,7 @@ bool Connections::awaits_a_neighbour(const Activation& activation) const {
 void Connections::prepare(const Ticket& ticket, std::vector<Ticket>& tickets, std::vector<Submission>& submissions) {
   if (!is_under_way(ticket)) return;
   if (!is_listed(*ticket->terminal)) return abandon(ticket, {404, kRemoved});
-  if (!std::exchange(ticket->handed_over, true)) {
-    ticket->was_overtaken = is_overtaken(*ticket);
-    early_cues_.withdraw(early_cues_of(*ticket->terminal), ticket->who);
-  }
+  if (!std::exchange(ticket->handed_over, true)) ticket->was_overtaken = is_overtaken(*ticket);
   // A removal takes whatever route feeds the output at its turn, so it must know whose that is.
   if (awaits_a_neighbour(*ticket)) return service_.server->after(kGlance, [this, ticket] { hand_over({ticket}); });
   try {
@@ -277,8 +270,6 @@ void Connections::keep_crews_patches() {
 void Connections::follow(const Ticket& ticket, const Reply& reply, Duration deadline) {
   if (!is_under_way(ticket)) return;
   if (reply.outcome == Outcome::refused) return abandon(ticket, {400, reply.reason, reply});
-  if (reply.reason == control::kMakingRoom)
-    return service_.server->after(kGlance, [=, this] { refresh([=, this] { hand_over({ticket}); }); });
   if (reply.outcome == Outcome::unavailable && ticket->scheduled) {
     ticket->handed_over = false;
     ticket->inherited = true;

@@ -70,10 +70,9 @@ control::Feeds Connections::feeds_at_its_time(const Activation& activation) cons
   if (!receiver) return {};
   control::Feeds feeds;
   for (const control::ListedRoute& each : receiver->routes) feeds.push_back(control::feed_of(each.route));
-  const std::vector<std::string> own = early_cues_of(*activation.terminal);
   for (const control::ListedCue& cue : receiver->cues) {
     if (cue.at > media::sample_at(activation.at) || cue.request.starts_with(activation.request)) break;
-    if (std::ranges::count(own, cue.request) == 0) control::apply(cue.change, feeds);
+    control::apply(cue.change, feeds);
   }
   return feeds;
 }

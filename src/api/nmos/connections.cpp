@@ -125,24 +125,6 @@ std::vector<alarms::FailedActivation> Connections::recent_failures() const {
   return failures;
 }
 
-std::vector<std::string> Connections::early_cues_of(const Terminal& terminal) const {
-  const control::ListedDevice* receiver = terminal.kind == Kind::receiver ? device(terminal.node) : nullptr;
-  return receiver ? EarlyCues::of(*receiver, terminal.index) : std::vector<std::string>{};
-}
-
-std::string Connections::keep_early_cue(const Activation& activation) try {
-  const Terminal& terminal = *activation.terminal;
-  const control::ListedDevice* receiver = terminal.kind == Kind::receiver ? device(terminal.node) : nullptr;
-  if (!receiver || !receiver->reconciled || until_hand_over(activation) <= 0s) return {};
-  const std::optional<control::Edit> edit = edit_of(activation);
-  return early_cues_.keep(
-      *receiver, terminal.index, activation,
-      edit ? with_removals(patch_of(terminal, *edit), left_over(activation, *edit)) : control::Patch{});
-} catch (const BadRequest&) {
-  early_cues_.withdraw(early_cues_of(*activation.terminal), activation.who);
-  return {};
-}
-
 /// False for a scheduled activation of an earlier spell of leadership. The store still has it, for the next.
 bool Connections::is_under_way(const Ticket& ticket) { return notes_[ticket->terminal->id].under_way == ticket; }
 
@@ -240,7 +222,7 @@ void Connections::patch(const Terminal& terminal, const Json& body, const std::s
   if (may_be_armed || (notes.under_way && notes.under_way->handed_over)) {
     return done({423, "an activation is taking effect, and it is too late to cancel it; try again in a second"});
   }
-  if ((notes.under_way || !early_cues_of(terminal).empty()) && !is_cancellation(body)) {
+  if (notes.under_way && !is_cancellation(body)) {
     return done({423, "an activation is scheduled; cancel it first, with an activation whose mode is null"});
   }
   const auto ticket =
@@ -263,27 +245,18 @@ void Connections::patch(const Terminal& terminal, const Json& body, const std::s
   notes.is_inherited = false;
   keep_notes(terminal.id);
   // With nothing under way too, since an earlier cancellation may not be saved yet.
-  if (is_cancellation(body)) return cancel(terminal, who, done);
+  if (is_cancellation(body)) return cancel(terminal, done);
   keep_notes(terminal.id, [done, staged = notes.staged](bool saved) {
     done(saved ? Answer{200, staged} : Answer{500, "it is staged, but not saved, so a restart would forget it"});
   });
 }
 
-void Connections::cancel(const Terminal& terminal, const std::string& who, const Done& done) {
+void Connections::cancel(const Terminal& terminal, const Done& done) {
   State& notes = notes_[terminal.id];
   notes.under_way = nullptr;
-  const control::ListedDevice* receiver = terminal.kind == Kind::receiver ? device(terminal.node) : nullptr;
-  const auto answer = [done, staged = notes.staged, is_unheard = receiver && receiver->is_in_doubt](bool is_disarmed) {
-    done(is_disarmed && !is_unheard
-             ? Answer{200, staged}
-             : Answer{500, "the receiver has not confirmed the cancellation, and may still switch"});
-  };
-  diary_.write(terminal.id, nullptr, [=, this, terminal = &terminal](bool saved) {
-    if (!saved) return done({500, "the cancellation is not saved, so a restart could still carry the activation out"});
-    // A cue may have been armed since the routes were last read.
-    refresh([=, this] {
-      leadership_.leading ? early_cues_.withdraw(early_cues_of(*terminal), who, answer) : answer(false);
-    });
+  diary_.write(terminal.id, nullptr, [done, staged = notes.staged](bool saved) {
+    done(saved ? Answer{200, staged}
+               : Answer{500, "the cancellation is not saved, so a restart could still carry the activation out"});
   });
 }
 

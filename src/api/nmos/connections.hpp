@@ -2,7 +2,7 @@
 #pragma once
 
 #include "api/nmos/catalogue.hpp"
-#include "api/nmos/early_cues.hpp"
+#include "api/nmos/diary.hpp"
 
 namespace corvane::api::nmos {
 
@@ -113,9 +113,7 @@ class Connections {
   void keep_notes(const std::string& terminal, const Diary::Then& then = {});
   bool is_under_way(const Ticket& ticket);
   void drop_inherited_but(const Diary::Contents& kept);
-  std::vector<std::string> early_cues_of(const Terminal& terminal) const;
-  std::string keep_early_cue(const Activation& activation);
-  void cancel(const Terminal& terminal, const std::string& who, const Done& done);
+  void cancel(const Terminal& terminal, const Done& done);
   void begin(const Ticket& ticket);
   void wait_for_time(const Ticket& ticket);
   void hand_over_due(NodeId node);
@@ -139,7 +137,6 @@ class Connections {
   Service& service_;
   Catalogue& catalogue_;
   Diary diary_{service_};
-  EarlyCues early_cues_{service_};
   std::uint64_t diary_epoch_ = 0;    ///< of the spell of leadership in which it was last read
   bool has_new_leadership_ = false;  ///< since the store was read. A store that proves old says so in that way
   control::Leadership leadership_;

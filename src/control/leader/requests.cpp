@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/pattern.hpp"
-#include "control/early_cues.hpp"
 #include "control/table/edit.hpp"
 #include "control/table/settings.hpp"
 #include "control/table/step.hpp"
@@ -185,9 +184,8 @@ RequestLog::Entry Requests::entry_for(const Try& asked) const {
 }
 
 Reply Requests::apply(const Try& asked) {
-  const auto makes_room = [&] { return withdraw_early_cues(asked, {}); };
-  return outcomes_.add_recorded(entry_for(asked),
-                                show_.applies().submit(asked.request, asked.digest, asked.now, makes_room), asked.now);
+  return outcomes_.add_recorded(entry_for(asked), show_.applies().submit(asked.request, asked.digest, asked.now),
+                                asked.now);
 }
 
 Reply Requests::begin(const Try& asked) {
@@ -210,8 +208,6 @@ Reply Requests::begin(const Try& asked) {
   const Checked<> sound = intake_.set_time(asked.request, false, *parts, asked.now).and_then([&] {
     return intake_.vet(*parts, asked.now);
   });
-  if (!sound && sound.error().refusal == Refusal::overload && withdraw_early_cues(asked, receivers_in(*parts)))
-    return unavailable(kMakingRoom);
   // The keepers may know that a removed receiver has given up its room.
   if (!sound)
     return reject(asked, sound.error(),
@@ -228,27 +224,6 @@ bool Requests::awaits_keepers(const Try& asked) const {
   if (asked.request.emergency || is_of_mutes(asked.request)) return false;
   return outcomes_.may_have_ended(asked.key) && !show_.has_read_keepers() &&
          (show_.may_be_old(asked.now) || std::as_const(show_).applies().has_most_keepers());
-}
-
-/// Those at the `nearest` receivers, or else all. True while any is on its way out. A cue that another store's leader
-/// armed is the only copy of its activation, and stays.
-bool Requests::withdraw_early_cues(const Try& asked, const std::vector<Uid>& nearest) {
-  if (asked.request.id.starts_with(kEarlyCue) || receivers_.knows_store_is_old()) return false;
-  std::vector<std::string> near;
-  std::vector<std::string> far;
-  for (const auto& [uid, mirror] : receivers_.mirrors()) {
-    for (const proto::Cue* cue : mirror.table().cues()) {
-      if (cue->fired() == 0 && cue->id().starts_with(kEarlyCue) && mirror.is_responsive(asked.now) &&
-          outcomes_.reply(cue->request(), {}, asked.now))
-        (std::ranges::count(nearest, uid) > 0 ? near : far).push_back(cue->id());
-    }
-  }
-  bool is_any_leaving = false;
-  for (const std::string& cue : near.empty() ? far : near) {
-    const Request withdrawal{fmt::format("nmos-room-{:016x}", key_of(cue)), "nmos", Withdraw{cue}};
-    is_any_leaving |= submit(withdrawal, {}, asked.now).outcome == Outcome::pending;
-  }
-  return is_any_leaving;
 }
 
 /// While the write of an apply is open, nothing may come to use what it removes, or the outputs or room it needs.

@@ -48,7 +48,6 @@ class Requests {
   Reply reject(const Try& asked, const Rejection& rejection, bool is_by_the_show);
   Reply record(const Try& asked, Reply outcome);
   bool awaits_keepers(const Try& asked) const;
-  bool withdraw_early_cues(const Try& asked, const std::vector<Uid>& nearest);
   Checked<> make_room(const Parts& parts, LocalTime now);
   std::string obstacle_to(const Parts& parts) const;
   RequestLog::Entry entry_for(const Try& asked) const;

@@ -6,7 +6,6 @@
 #include <array>
 #include <set>
 
-#include "control/early_cues.hpp"
 #include "control/table/edit.hpp"
 
 namespace corvane::control {
@@ -341,8 +340,7 @@ void Applies::write(const Request& request, std::uint64_t digest, Proposal propo
   note_changes();
 }
 
-Reply Applies::submit(const Request& request, std::uint64_t digest, LocalTime now,
-                      const std::function<bool()>& makes_room) {
+Reply Applies::submit(const Request& request, std::uint64_t digest, LocalTime now) {
   const ApplyShow& apply = std::get<ApplyShow>(request.action);
   const RequestKey key = key_of(request.id);
   if (!lookup(key, digest, now)) {
@@ -352,8 +350,6 @@ Reply Applies::submit(const Request& request, std::uint64_t digest, LocalTime no
     // The keepers may just have told of an earlier try.
     const bool is_new = !find_receipt(context_.shared.latest(), key, digest);
     if (!proposal && (is_new || !context_.shared.may_write())) {
-      if (proposal.error().refusal == Refusal::overload && makes_room && makes_room())
-        return {request.id, Outcome::unavailable, {}, kMakingRoom};
       proposal.error().id = request.id;
       return proposal.error().outcome == Outcome::refused ? record(proposal.error(), digest) : proposal.error();
     }

@@ -60,9 +60,7 @@ class Applies {
   bool has_succeeded(RequestKey request, std::uint64_t digest) const;
 
   /// For an ApplyShow, and for each retry of one that is pending, since that renews its `switched_off`.
-  /// An overload is not refused while `makes_room` says that room is being made.
-  Reply submit(const Request& request, std::uint64_t digest, LocalTime now,
-               const std::function<bool()>& makes_room = {});
+  Reply submit(const Request& request, std::uint64_t digest, LocalTime now);
 
   /// Commits a final outcome, which must have its id. Until then it is `pending`; or `unavailable` if not attached.
   Reply record(Reply outcome, std::uint64_t digest);
