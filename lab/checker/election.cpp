@@ -50,7 +50,8 @@ void ElectionJudge::judge(const Moment& moment) {
     const TrueTime at = std::max(due, moment.from);
     finding.add({at, context_.name(dispute->node),
                  fmt::format("{}, {} after {}", dispute->what, in_words(at - since),
-                             after_failure_ ? "the grandmaster failed" : "the last fault")});
+                             after_failure_ ? "the grandmaster failed" : "the last fault"),
+                 false, true});
   }
 }
 
@@ -67,7 +68,8 @@ void ElectionJudge::judge_hand_back(const Moment& moment, const std::optional<Di
     const TrueTime at = std::max(since + kElectionLimit, began_);
     context_.report[Promise::election].add({at, context_.name(heir.node),
                                             fmt::format("led as well as {}, {} after the grandmaster failed",
-                                                        context_.name(heir.incumbent), in_words(at - since))});
+                                                        context_.name(heir.incumbent), in_words(at - since)),
+                                            false, true});
   }
   const bool is_stock = context_.show.timing.election == timing::ElectionKind::stock;
   if (!is_stock || !after_failure_ || !two_lead || disputed_ || handed_back_ || moment.from >= since_ + kSettling)

@@ -67,7 +67,7 @@ void RejoinJudge::blame(NodeId victim, TrueTime at, const std::string& harm, boo
         {at, context_.name(victim),
          fmt::format("lost {} {} after {} came back", harm, in_words(at - start_of(back.span)),
                      context_.name(*back.devices.begin())),
-         is_gap});
+         is_gap, !is_gap});
     return;
   }
 }

@@ -10,6 +10,8 @@ void Finding::add(Violation violation) {
   ++violations;
   if (violation.is_gap) ++for_gaps;
   if (violation.is_overdue) ++overdue;
+  if (!violation.is_gap && !violation.is_overdue && (!first_wrong || violation.at < first_wrong->at))
+    first_wrong = violation;
   first.insert(std::ranges::upper_bound(first, violation.at, {}, &Violation::at), std::move(violation));
   if (first.size() > kKept) first.pop_back();
 }

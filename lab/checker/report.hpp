@@ -40,6 +40,7 @@ struct Finding {
   std::uint64_t for_gaps = 0;  ///< of those
   std::uint64_t overdue = 0;   ///< likewise
   std::vector<Violation> first;
+  std::optional<Violation> first_wrong;  ///< that is neither a gap nor overdue
 
   void add(Violation violation);
 };

@@ -200,7 +200,8 @@ void StatusJudge::judge_lock(const Moment& moment, NodeId node, TrueTime due) {
   const bool idling = !locked && moment.until > due;
   if (idling) figures.unexcused_unlocked += moment.until - at;
   if (device.idling(idling)) {
-    finding.add({at, context_.name(node), "was not locked, after 10 s with a sound path to a grandmaster"});
+    finding.add(
+        {at, context_.name(node), "was not locked, after 10 s with a sound path to a grandmaster", false, true});
   }
 }
 
@@ -211,7 +212,8 @@ TrueTime StatusJudge::judge_start(const Moment& moment, NodeId node, bool served
   const TrueTime due = device.unserved + kLockLimit;
   if (device.silent(moment.until > due && !moment.claims[node].has_time)) {
     context_.report[Promise::status].add({std::max(due, moment.from), context_.name(node),
-                                          "had no time to play by, after 10 s with a sound path to a grandmaster"});
+                                          "had no time to play by, after 10 s with a sound path to a grandmaster",
+                                          false, true});
   }
   return due;
 }

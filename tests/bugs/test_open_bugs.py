@@ -87,14 +87,14 @@ def test_the_saved_night_holds(seed, tmp_path):
 @is_open
 @pytest.mark.parametrize("line", SEEDS, ids=[line[0] for line in SEEDS])
 def test_the_swarms_night_holds(line, tmp_path):
-    seed, drawn, broken, *options = line
+    seed, drawn, harm, broken, *options = line
     done = subprocess.run([BUILD / "swarm", *options, "--replay", seed, "--out", tmp_path],
                           env=usual_environment(), capture_output=True, text=True, check=False)
     assert done.returncode in (0, 1), done.stderr
     assert digest_of_night(tmp_path / f"swarm-{seed}") == drawn, "this seed now draws another night, so it no longer shows its bug"
     if done.returncode == 1:
         complaint = done.stdout.splitlines()[-2]
-        assert complaint.startswith(broken), complaint
+        assert complaint.startswith(f"{harm} {broken}"), complaint
         raise StillOpen(complaint)
 
 

@@ -1,8 +1,11 @@
 // Runs many seeds of the swarm and sums them up, or replays one and keeps its files.
+#include <fmt/ranges.h>
+
 #include <CLI/CLI.hpp>
 #include <atomic>
 #include <functional>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "checker/publish.hpp"
@@ -14,15 +17,24 @@
 namespace corvane::swarm {
 namespace {
 
+std::string in_words(std::string_view promise, const checker::Violation& it) {
+  return fmt::format("{}: at {:.3f} s {} {}", promise, seconds(it.at - TrueTime{}), it.who, it.what);
+}
+
+/// A night that could not be played or judged is in doubt, and so counts as one with a wrong answer.
+bool is_wrong(const Result<checker::Report>& report) { return !report || wrong_answer(*report); }
+
+std::string_view harm(const Result<checker::Report>& report) { return is_wrong(report) ? "wrong" : "late"; }
+
+/// A wrong answer if there is one, or else the first failure.
 std::string complaint(const Result<checker::Report>& report) {
   if (!report) return report.error().message;
+  if (const std::optional<WrongAnswer> wrong = wrong_answer(*report)) return in_words(wrong->promise, wrong->violation);
   for (const checker::Promise promise : checker::kPromises) {
-    if ((*report)[promise].first.empty()) continue;
-    const checker::Violation& first = (*report)[promise].first.front();
-    return fmt::format("{}: at {:.3f} s {} {}", name(promise), seconds(first.at - TrueTime{}), first.who, first.what);
+    if (!(*report)[promise].first.empty()) return in_words(name(promise), (*report)[promise].first.front());
   }
   if (report->routes.pending > 0) return "after healing, a request was still pending";
-  return report->any_broken() ? "evidence is missing" : "after healing, not all were locked to one grandmaster";
+  return "after healing, not all were locked to one grandmaster";
 }
 
 class Tally {
@@ -33,8 +45,8 @@ class Tally {
     const std::lock_guard lock(mutex_);
     ++trials_;
     if (!report || !passed(*report)) {
-      ++failures_;
-      fmt::print("{}{} --replay {}    # {}\n", program_, flags_of(draws), seed, complaint(report));
+      (is_wrong(report) ? wrong_ : late_).insert(seed);
+      fmt::print("{}{} --replay {}    # {} {}\n", program_, flags_of(draws), seed, harm(report), complaint(report));
       std::fflush(stdout);
     }
     if (!report) return;
@@ -55,7 +67,11 @@ class Tally {
   }
 
   int finish() const {
-    fmt::print("{} seeds, {} failed\nexercised and held in:", trials_, failures_);
+    const std::size_t failures = wrong_.size() + late_.size();
+    fmt::print("{} seeds, {} failed\n", trials_, failures);
+    fmt::print("{} wrong, with a wrong answer or in doubt: {}\n", wrong_.size(), fmt::join(wrong_, " "));
+    fmt::print("{} late, costing only time or sound that was reported: {}\n", late_.size(), fmt::join(late_, " "));
+    fmt::print("exercised and held in:");
     for (const auto& [promise, trials] : held_) fmt::print(" {} {}", name(promise), trials);
     fmt::print("\nworst spread among the locked {} ns (seed {}), slowest election {:.2f} s\n", widest_.first.count(),
                widest_.second, seconds(sum_.election.value_or(0s)));
@@ -67,7 +83,7 @@ class Tally {
     fmt::print("{} nights ended with a clock that was not yet locked\n", slewing_);
     fmt::print("outputs echoed for {:.1f} s in all\n", seconds(sum_.echo));
     fmt::print("{} of {} requests were acknowledged\n", acknowledged_, requests_);
-    return failures_ == 0 ? 0 : 1;
+    return failures == 0 ? 0 : 1;
   }
 
  private:
@@ -84,7 +100,8 @@ class Tally {
   std::string program_;
   std::mutex mutex_;
   std::uint64_t trials_ = 0;
-  std::uint64_t failures_ = 0;
+  std::set<std::uint64_t> wrong_;
+  std::set<std::uint64_t> late_;
   std::uint64_t slewing_ = 0;
   std::uint64_t requests_ = 0;
   std::uint64_t acknowledged_ = 0;
@@ -140,8 +157,8 @@ int replay(std::uint64_t seed, Draws draws, const std::filesystem::path& parent)
   const Result<checker::Report> report = run_trial(seed, draws, folder);
   if (report) fmt::print("{}", checker::as_table(*report));
   const bool good = report && passed(*report);
-  fmt::print("{}\nThe show, the scenario and the evidence are in {}\n", good ? "Passed." : complaint(report),
-             folder.string());
+  fmt::print("{}\nThe show, the scenario and the evidence are in {}\n",
+             good ? "Passed." : fmt::format("{} {}", harm(report), complaint(report)), folder.string());
   return good ? 0 : 1;
 }
 

@@ -39,8 +39,8 @@ Result<checker::Report> play(const show::Show& show, const Schedule& schedule, s
       .map([&](checker::Report report) {
         // The evidence has no record of a request that was always `unavailable`.
         for (const std::string& each : unanswered)
-          report[checker::Promise::ack].add(
-              {TrueTime{} + schedule.healed, "all was healed, but", "a request was still pending: " + each});
+          report[checker::Promise::ack].add({TrueTime{} + schedule.healed, "all was healed, but",
+                                             "a request was still pending: " + each, false, true});
         return report;
       });
 }
@@ -113,6 +113,18 @@ bool passed(const checker::Report& report) {
   });
   const bool settled = few_voters ? report.clocks.all_locked_or_slewing_at_end : report.clocks.all_locked_at_end;
   return !report.any_broken() && settled && report.routes.pending == 0;
+}
+
+std::optional<WrongAnswer> wrong_answer(const checker::Report& report) {
+  if (!report.evidence.first.empty()) return WrongAnswer{"evidence", report.evidence.first.front()};
+  for (const checker::Promise promise : checker::kPromises) {
+    const checker::Finding& finding = report[promise];
+    if (finding.first_wrong) return WrongAnswer{name(promise), *finding.first_wrong};
+    // A report that is overdue has left its gap unreported.
+    if (promise == checker::Promise::gaps && !finding.first.empty())
+      return WrongAnswer{name(promise), finding.first.front()};
+  }
+  return std::nullopt;
 }
 
 }  // namespace corvane::swarm

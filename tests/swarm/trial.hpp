@@ -56,4 +56,12 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
 /// With few voters a second time may be founded, hours from the first, so some clocks may still be slewing.
 bool passed(const checker::Report& report);
 
+struct WrongAnswer {
+  std::string_view promise;
+  checker::Violation violation;
+};
+
+/// Empty if every violation of the night was a reported gap or a missed limit in time. All else counts as wrong.
+std::optional<WrongAnswer> wrong_answer(const checker::Report& report);
+
 }  // namespace corvane::swarm
