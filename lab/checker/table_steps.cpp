@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "checker/passage.hpp"
 #include "checker/running_versions.hpp"
 #include "checker/turns.hpp"
 
@@ -73,6 +74,14 @@ Spans left_by_keeps(const CheckContext& context, NodeId device, evidence::Versio
     }
   }
   return left;
+}
+
+/// Whether the apply's store may have lacked the request, and no client was told that the apply had succeeded.
+bool may_be_unseen(const CheckContext& context, const Request& request, const Request& apply) {
+  const auto has_succeeded = [&](const Request* it) { return it->version == apply.version && it->is_acknowledged(); };
+  const auto is_between = [&](TrueTime loss) { return request.accepted < loss && loss < apply.closed; };
+  return std::ranges::none_of(context.requests.applies(), has_succeeded) &&
+         (context.has_separate_stores || std::ranges::any_of(store_losses(context), is_between));
 }
 
 }  // namespace
@@ -225,6 +234,8 @@ TableModel::IsLater TableSteps::later_than(const TableState& state, const contro
     // A change for a given time takes its place at that time.
     const TrueTime made =
         request.accepted + (request.head.ahead ? std::max(*request.head.ahead, 0ns) + kDateDoubt : 0ns);
+    // An apply replaces only what it saw. It has to say so, unless what it left is what its file has.
+    if (gave_way.has(output) && may_be_unseen(context_, request, apply)) return true;
     const bool is_in_one_log = apply.head.deed == Deed::keep || (!has_merge && !context_.has_separate_stores);
     if (is_in_one_log && made < apply.first_asked) return false;
     return (!has_merge && request.first_asked > context_.lineage.find(apply.version)->led) ||

@@ -42,22 +42,32 @@ class AnEditThatNoLeaderCouldDate : public Armed {
     model.controller().cut = {true, true};
     model.controller().reboot();
     is_before_the_recall ? model.run_for(6s) : run_past_its_time();
-    ask(add(0, 2, 7));
+    EXPECT_EQ(ask(edit).outcome, Outcome::unavailable);
     run_past_its_time();
     model.controller().reboot();
     model.controller().cut = {};
     model.run_for(5s);
   }
+
+  const Request edit = request(add(0, 2, 7));
 };
 
-TEST_F(AnEditThatNoLeaderCouldDate, OutlastsARecallThatCameBefore) {
+TEST_F(AnEditThatNoLeaderCouldDate, OutlastsARecallThatCameBeforeOnceItIsSentAgain) {
   make_it(false);
+  EXPECT_EQ(ask(edit).outcome, Outcome::acknowledged);
   EXPECT_EQ(playing(0), Feeds{stereo(2, 7)});
 }
 
-TEST_F(AnEditThatNoLeaderCouldDate, DISABLED_GivesWayToARecallThatCameAfter) {
+TEST_F(AnEditThatNoLeaderCouldDate, DoesNotUndoARecallThatCameAfter) {
   make_it(true);
   EXPECT_EQ(playing(0), Feeds{stereo(2, 1)});
+}
+
+TEST_F(Armed, ALeaderThatLacksTheTimeStillTakesAMute) {
+  model.controller().cut = {true, true};
+  model.controller().reboot();
+  model.run_for(6s);
+  EXPECT_EQ(ask(Patch{.settings = {{rack(0), 0, {}, Setting::mute, 1}}}).outcome, Outcome::pending);
 }
 
 TEST_F(Armed, ItIsListedAsArmedUntilItsSampleThoughAnEditWaitsBehindIt) {

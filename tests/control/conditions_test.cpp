@@ -41,26 +41,19 @@ TEST_F(AtTheDesk, AnEditForAVersionOfTheTableIsRefusedOnceTheRoutesHaveChanged) 
   EXPECT_EQ(ask(edit).refusal, Refusal::changed);
 }
 
-TEST_F(AtTheDesk, DISABLED_AnArmedEditForAVersionSwitchesOnlyIfTheRoutesAreStillTheSame) {
-  std::vector<std::string> ids;
-  for (const NodeId node : {0, 1}) {
-    Edit edit = swap(node, 0, 1);
-    edit.if_version = desk().devices()[node].version;
-    Request later = request(edit);
-    later.at = model.show_time() + 3s;
-    ids.push_back(ask(later).id);
-  }
-  EXPECT_EQ(ask(add(0, 0, 7)).outcome, Outcome::acknowledged);
-  model.node(0).reboot();
-  model.controller().reboot();
-  model.run_for(6s);
-  EXPECT_EQ(playing(0), Feeds{stereo(0, 7)});
-  EXPECT_EQ(desk().reply(ids[0]).value().outcome, Outcome::superseded);
-  EXPECT_EQ(playing(1), Feeds{stereo(0, 1)});
-  EXPECT_EQ(desk().reply(ids[1]).value().outcome, Outcome::acknowledged);
+TEST_F(AtTheDesk, AnEditForAVersionCannotBeArmed) {
+  Edit edit = swap(0, 0, 1);
+  edit.if_version = desk().devices()[0].version;
+  Request later = request(Patch{{swap(1, 0, 1), edit}});
+  later.at = model.show_time() + 3s;
+  const Reply reply = ask(later);
+  EXPECT_EQ(reply.refusal, Refusal::invalid);
+  EXPECT_THAT(reply.reason, HasSubstr("if_version"));
+  EXPECT_EQ(outcome_after(6s, reply), Outcome::refused);
+  for (const NodeId node : {0, 1}) EXPECT_EQ(playing(node), Feeds{stereo(0, 0)});
 }
 
-class ArmedForAVersion : public AtTheDesk {
+class ArmedForOneTime : public AtTheDesk {
  protected:
   Reply arm(Action action) {
     Request later = request(std::move(action));
@@ -68,36 +61,31 @@ class ArmedForAVersion : public AtTheDesk {
     return ask(later);
   }
 
-  Edit conditional(NodeId node, Edit edit) {
-    edit.if_version = desk().devices()[node].version;
-    return edit;
-  }
-
  private:
   ShowTime at_ = model.show_time() + 5s;
 };
 
-TEST_F(ArmedForAVersion, TwoEditsForOneTimeBothSwitch) {
-  const Reply first = arm(Patch{{conditional(0, swap(0, 0, 1))}});
-  const Reply second = arm(Patch{{conditional(0, add(0, 2, 7))}});
+TEST_F(ArmedForOneTime, TwoEditsForOneTimeBothSwitch) {
+  const Reply first = arm(Patch{{swap(0, 0, 1)}});
+  const Reply second = arm(Patch{{add(0, 2, 7)}});
   EXPECT_EQ(outcome_after(6s, first), Outcome::acknowledged);
   EXPECT_EQ(outcome_after(0s, second), Outcome::acknowledged);
   EXPECT_EQ(playing(0), (Feeds{stereo(0, 1), stereo(2, 7)}));
   EXPECT_EQ(desk().devices()[0].routes.size(), 2U);
 }
 
-TEST_F(ArmedForAVersion, ARemovalFollowsARecallOfTheSameTime) {
+TEST_F(ArmedForOneTime, ARemovalFollowsARecallOfTheSameTime) {
   ask(SaveScene{"act"});
   ask(swap(0, 0, 1));
   const Reply recall = arm(RecallScene{"act"});
-  const Reply removal = arm(Patch{{conditional(0, remove(0, 0))}});
+  const Reply removal = arm(Patch{{remove(0, 0)}});
   EXPECT_NE(outcome_after(6s, recall), Outcome::pending);
   EXPECT_EQ(outcome_after(0s, removal), Outcome::acknowledged);
   EXPECT_EQ(playing(0), Feeds{});
 }
 
-TEST_F(ArmedForAVersion, ASwapOfTwoRacksIsNotSplitByAPatchOfAnotherOutput) {
-  const Reply both = arm(Patch{{conditional(0, swap(0, 0, 1)), conditional(1, swap(1, 0, 1))}});
+TEST_F(ArmedForOneTime, ASwapOfTwoRacksIsNotSplitByAPatchOfAnotherOutput) {
+  const Reply both = arm(Patch{{swap(0, 0, 1), swap(1, 0, 1)}});
   EXPECT_EQ(ask(add(1, 2, 7)).outcome, Outcome::acknowledged);
   EXPECT_EQ(outcome_after(6s, both), Outcome::acknowledged);
   EXPECT_EQ(playing(0), Feeds{stereo(0, 1)});

@@ -109,9 +109,11 @@ TEST_F(Words, ARackThatWasAwayTakesEachEditOnTheSameSideOfAnArmedChangeAsItsTwin
 
 TEST_F(Words, AnEditThatALeaderTookBeforeItKnewTheTimeStillComesBeforeALaterArmedChange) {
   for (const bool restarts_again : {false, true}) {
+    // A store that knew of the armed change would not take the edit.
+    const Contents unaware = model.store().contents;
     ask(timed(10s, {add(0, 0, 1)}));
     model.controller().cut = {true, true};
-    model.controller().reboot();
+    reboot_with(model.controller(), unaware);
     model.run_for(2s);
     ASSERT_EQ(ask(add(0, 0, 2)).outcome, Outcome::pending);
     if (restarts_again) model.controller().reboot();

@@ -95,7 +95,44 @@ class ALaterBackup : public WithKeepersAway {
 
 TEST_F(ALaterBackup, OutlastsAStuckApplyThatAddsARoute) { EXPECT_EQ(after_a_stuck_apply(true), 2); }
 
-TEST_F(ALaterBackup, DISABLED_OutlastsAStuckApplyThatAddsNoRoute) { EXPECT_EQ(after_a_stuck_apply(false), 2); }
+TEST_F(ALaterBackup, OutlastsAStuckApplyThatAddsNoRoute) { EXPECT_EQ(after_a_stuck_apply(false), 2); }
+
+/// The store loses a patch of rack 0, and takes an apply before it has heard that rack again.
+class AnApplyThatMissedAPatch : public WithKeepersAway {
+ protected:
+  Outcome outcome_of(const Patch& patch, const std::function<void(Feeds&)>& edit) {
+    EXPECT_EQ(ask(patch).outcome, Outcome::acknowledged);
+    cut({0});
+    reboot_with(model.controller(), old_store);
+    model.run_for(5s);
+    const Blob file = model.edited_file([&](Plant& it) { edit(it.devices[0].feeds); });
+    const Reply apply = ask(ApplyShow{.file = file, .may_remove = {"*"}});
+    EXPECT_EQ(apply.outcome, Outcome::pending) << apply.reason;
+    heal();
+    return outcome_after(0s, apply);
+  }
+};
+
+TEST_F(AnApplyThatMissedAPatch, LeavesItsRouteAndSaysSo) {
+  EXPECT_EQ(outcome_of({{add(0, 2, 7)}}, [](Feeds& it) { it.push_back(stereo(2, 1)); }), Outcome::superseded);
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(2, 7)}));
+}
+
+TEST_F(AnApplyThatMissedAPatch, IsNotAcknowledgedWhileARouteThatItDropsPlaysOn) {
+  EXPECT_EQ(outcome_of({{swap(0, 0, 1), swap(0, 0, 0)}}, [](Feeds& it) { it.clear(); }), Outcome::superseded);
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
+}
+
+TEST_F(AnApplyThatMissedAPatch, NorWhileARouteLacksItsDelay) {
+  const Edit delay{.verb = Verb::delay, .receiver = rack(0), .delay_samples = 48};
+  EXPECT_EQ(outcome_of({{delay}}, [](Feeds& it) { it[0].delay_samples = 96; }), Outcome::superseded);
+  EXPECT_EQ(playing(0).at(0).delay_samples, 48);
+}
+
+TEST_F(AnApplyThatMissedAPatch, IsAcknowledgedIfThatWasOfOtherOutputs) {
+  EXPECT_EQ(outcome_of({{add(0, 4, 7)}}, [](Feeds& it) { it = {stereo(2, 1)}; }), Outcome::acknowledged);
+  EXPECT_EQ(playing(0), (Feeds{stereo(2, 1), stereo(4, 7)}));
+}
 
 /// Only rack 2 has saved the apply when the store goes back.
 class AnUncommittedApply : public WithKeepersAway {

@@ -6,6 +6,7 @@
 #include "base/pattern.hpp"
 #include "control/table/backup_fit.hpp"
 #include "control/table/edit.hpp"
+#include "control/table/settings.hpp"
 #include "control/table/step.hpp"
 #include "media/description.hpp"
 
@@ -55,6 +56,11 @@ bool has_queued_share(const Mirror& mirror, const std::string& scene) {
     const proto::Op& op = each.second.op;
     return op.save().scene() == scene || std::ranges::count(op.patch().scenes(), scene, &proto::Op::Save::scene) > 0;
   });
+}
+
+bool has_armed_change(const Mirror& mirror) {
+  return std::ranges::any_of(mirror.outlook().cues(),
+                             [](const proto::Cue* it) { return it->scheduled() && it->fired() == 0; });
 }
 
 /// A copy that, if `op` is a restore, has only the scenes for which it could be refused. Their routes have been
@@ -369,6 +375,9 @@ Checked<> Intake::set_time(const Request& request, bool is_retry, Parts& parts, 
     if (request.at) return reject(Refusal::invalid, "only a patch or a recall can be given a time");
     return {};
   }
+  // The receivers of an armed edit could not agree, at its time, on whether the condition still held.
+  if (request.at && !is_retry && std::ranges::any_of(parts, [](const auto& it) { return it.second.has_if_version(); }))
+    return reject(Refusal::invalid, "an edit with a time cannot have `if_version`; leave one of them out");
   const auto sounds = [](const OutputEdit& it) { return it.tone.length > 0s; };
   if (patch && std::ranges::any_of(patch->settings, sounds) && !receivers_.time().time_despite_slow_reports(now))
     return reject(Refusal::none, "the controller has not heard enough from the devices to time a tone yet");
@@ -400,6 +409,11 @@ Checked<> Intake::vet(const Parts& parts, LocalTime now) const {
   std::size_t without_backups = 0;
   for (const auto& [uid, part] : parts) {
     const Mirror& mirror = receivers_.at(uid);
+    // A later leader could not tell whether it had come before that change or after.
+    if (!time && !is_of_mutes(part) && has_armed_change(mirror))
+      return reject(Refusal::none,
+                    "{} has an armed change, and the controller has not heard the time from the devices yet",
+                    mirror.device().name);
     if (!mirror.has_been_live()) {
       if (parts.size() == 1) continue;
       if (needs_a_route(part) && (mirror.is_in_doubt() || !mirror.has_served()))

@@ -245,7 +245,10 @@ Result<Applies::Proposal> Applies::propose(const ApplyShow& apply, std::uint64_t
   ApplyPlan plan = plan_apply(known, *next, apply.switched_off, leaving(), apply.kind == Kind::keep);
   // A merge is planned without the tables of the other side.
   for (proto::ApplyPart& part : *plan.receipt.mutable_parts()) {
-    if (apply.kind != Kind::apply) part.clear_precedence();
+    if (apply.kind == Kind::apply) break;
+    part.clear_precedence();
+    part.clear_dropped();
+    part.clear_delayed();
   }
   if (kept) keep_routes_of(context_.show, *next, plan.receipt);
   proto::ShowVersion version = child_of(running, revision.number, next->document, random);
@@ -529,17 +532,25 @@ void Applies::note_changes() {
   if (!shared.is_changing_version()) return;
   const Result<CompiledShow> next = context_.compiler.compile(bytes_in(shared.latest().version().document()));
   if (!next) return;
+  // A receiver cannot tell whether the crew's backup source came after the file's.
+  for (const Plant::Device& device : context_.show.plant.devices) {
+    if (auto outputs = outputs_with_other_backups(context_.show.plant, device, next->plant); !outputs.empty())
+      being_patched_[device.uid].outputs = std::move(outputs);
+  }
+  bool alters_streams = false;
   for (const proto::ShowReceipt& receipt : shared.latest().receipts()) {
+    if (receipt.version() != coming.version) continue;
+    alters_streams |= !receipt.altered_streams().empty();
     for (const proto::ApplyPart& part : receipt.parts()) {
-      if (receipt.version() != coming.version || part.added().empty()) continue;
       const proto::Precedence all = with_all_outputs(part);
-      being_patched_[part.receiver()] = {
-          {all.outputs().begin(), all.outputs().end()}, {}, receipt.altered_streams().empty()};
+      if (!part.added().empty())
+        being_patched_[part.receiver()].outputs.insert(all.outputs().begin(), all.outputs().end());
     }
   }
   for (const Plant::Device& device : next->plant.devices) {
     if (!being_patched_.contains(device.uid)) continue;
     Patching& patching = being_patched_.at(device.uid);
+    patching.is_weighed = !alters_streams;
     for (const Feed& feed : device.feeds) {
       for (const StreamId id : {feed.stream, feed.backup ? feed.backup->stream : feed.stream}) {
         const media::Stream& stream = next->plant.stream(id).source.stream;

@@ -169,15 +169,17 @@ void fit_backups(const Table& table, const Plant& next, LossFinder& finder) {
   }
 }
 
-void note_added(const Use& added, proto::ApplyPart& part) {
-  proto::ApplyPart::Route& route = *part.add_added();
-  route.set_output(added.feed.outputs.first);
-  route.set_count(added.feed.outputs.count);
-  route.set_stream(stream_key(added.source->stream));
-  route.set_channel(added.feed.first_channel);
+proto::ApplyPart::Route& note(const Use& use, proto::ApplyPart::Route& route) {
+  route.set_output(use.feed.outputs.first);
+  route.set_count(use.feed.outputs.count);
+  route.set_stream(stream_key(use.source->stream));
+  route.set_channel(use.feed.first_channel);
+  return route;
 }
 
-/// Records which requests came before the apply. `outlook` is the table as the apply expects to find it.
+void note_added(const Use& added, proto::ApplyPart& part) { note(added, *part.add_added()); }
+
+/// Records which requests the apply has seen. `outlook` is the table as the apply expects to find it.
 void note_earlier(const ApplyFacts& facts, const Mirror& mirror, const Table& outlook, proto::Precedence& precedence) {
   std::set<std::uint32_t> tags;
   const Outputs outputs = mirror.table().pages(Table::Kind::kOutputs);
@@ -194,15 +196,6 @@ void note_earlier(const ApplyFacts& facts, const Mirror& mirror, const Table& ou
     if (cue->fired() == 0 && !is_due) tags.erase(tag_of(cue->request()));
   }
   precedence.mutable_earlier()->Add(tags.begin(), tags.end());
-  // If both copies of the table go back, its outputs have older tags than these.
-  precedence.set_earlier_until(mirror.table().head().version());
-  // An unheard receiver may have earlier requests that the store has lost. Only show time tells them from later ones.
-  if (mirror.has_been_live()) return;
-  if (facts.time) {
-    precedence.set_earlier_until(version_at(media::sample_at(*facts.time)));
-  } else if (mirror.may_have_more()) {
-    precedence.set_earlier_until(~Version{});
-  }
 }
 
 /// The parts of one file's routes on outputs to which the other file gives another source, or none.
@@ -230,14 +223,16 @@ void note_altered(const Table& table, const Plant& next, const Plant::Device& de
   for (const Use& use : uses_in(later, altered)) note_added(use, part);
 }
 
+bool has_same_backup(const Plant& plant, const Feed& feed, const Plant& next, const Feed& later) {
+  if (!feed.backup || !later.backup) return !feed.backup && !later.backup;
+  return feed.backup->first_channel == later.backup->first_channel &&
+         same_in(next, plant.stream(feed.backup->stream).source.stream) == &next.stream(later.backup->stream);
+}
+
 /// Whether two files give the receiver the same routes, delays and backups.
 bool has_same_patch(const Plant& plant, const Plant::Device& device, const Plant& next, const Plant::Device& later) {
   const auto is_same_route = [&](const Use& one, const Use& other) {
-    const std::optional<FeedBackup>& was = one.feed.backup;
-    const std::optional<FeedBackup>& is = other.feed.backup;
-    if (!was || !is) return one == other && !was && !is;
-    return one == other && was->first_channel == is->first_channel &&
-           same_in(next, plant.stream(was->stream).source.stream) == &next.stream(is->stream);
+    return one == other && has_same_backup(plant, one.feed, next, other.feed);
   };
   return device.delay_samples == later.delay_samples &&
          std::ranges::equal(uses_in_file(plant, device), uses_in_file(next, later), is_same_route);
@@ -281,6 +276,12 @@ Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& 
   }
   for (const Use& use : ends_a_fork ? live : Uses{}) {
     for (Uses* changed : {&dropped, &gained}) cut(*changed, use, false);
+  }
+  for (const Use& old : only_in(dropped, gained)) note(old, *part.add_dropped());
+  for (const Use& use : gained) {
+    const auto old = std::ranges::find_if(before, [&](auto& it) { return it.feed.outputs.overlaps(use.feed.outputs); });
+    if (use.feed.delay_samples != (old == before.end() ? mirror.device().delay_samples : old->feed.delay_samples))
+      note(use, *part.add_delayed()).set_delay(use.feed.delay_samples);
   }
   const bool patches_whole_routes = mirror.link().status() && !mirror.link().status()->patches_by_output;
   Feeds playing_on;  // the file drops these, but they sound until their successors come
@@ -327,6 +328,24 @@ const Plant::Device* same_in(const Plant& plant, const Plant::Device& device) {
 const Plant::Stream* same_in(const Plant& plant, const media::Stream& stream) {
   const Plant::Stream* found = plant.find(stream_key(stream));
   return found && found->source.stream.birth == stream.birth ? found : nullptr;
+}
+
+std::set<std::uint32_t> outputs_with_other_backups(const Plant& plant, const Plant::Device& device, const Plant& next) {
+  std::set<std::uint32_t> outputs;
+  const Plant::Device* later = same_in(next, device);
+  const auto has_backup = [](const Feeds& feeds) {
+    return std::ranges::any_of(feeds, [](const Feed& it) { return it.backup.has_value(); });
+  };
+  if (!later || !(has_backup(device.feeds) || has_backup(later->feeds))) return outputs;
+  for (const Feed& feed : later->feeds) {
+    for (int output = feed.outputs.first; output < feed.outputs.end(); ++output) {
+      const Span one{static_cast<media::OutputId>(output), 1};
+      const Feeds old = within(device.feeds, one);
+      if (!has_same_backup(plant, old.empty() ? Feed{} : old.front(), next, within({feed}, one).front()))
+        outputs.insert(output);
+    }
+  }
+  return outputs;
 }
 
 bool shrinks(const Plant::Device& device, const Plant& next) {

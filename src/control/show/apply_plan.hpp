@@ -50,6 +50,9 @@ void keep_routes_of(const CompiledShow& side, const CompiledShow& next, proto::S
 const Plant::Device* same_in(const Plant& plant, const Plant::Device& device);
 const Plant::Stream* same_in(const Plant& plant, const media::Stream& stream);
 
+/// The outputs to which `next` gives a route with another backup source than they have in the file of `plant`.
+std::set<std::uint32_t> outputs_with_other_backups(const Plant& plant, const Plant::Device& device, const Plant& next);
+
 /// Whether some route that fits the thing at present would not fit it in `next`.
 bool shrinks(const Plant::Device& device, const Plant& next);
 bool shrinks(const Plant::Stream& stream, const Plant& next);

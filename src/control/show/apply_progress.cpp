@@ -4,6 +4,9 @@
 
 #include <algorithm>
 
+#include "control/table/edit.hpp"
+#include "control/table/take_show.hpp"
+
 namespace corvane::control {
 namespace {
 
@@ -85,6 +88,28 @@ bool has_given_way_to_a_keep(const proto::Precedence& apply, const proto::ShowPa
          });
 }
 
+bool plays(const Outputs& outputs, std::uint32_t output, const proto::ApplyPart::Route& route) {
+  return output < outputs.size() && outputs[output].stream() == route.stream() &&
+         outputs[output].channel() == route.channel() + output - route.output();
+}
+
+/// Whether a request that the apply did not see keeps a route that the file drops, or a delay that it changes.
+bool has_given_way_to_a_request(const proto::ApplyPart& part, const Outputs& outputs) {
+  const auto is_any = [&](const auto& routes, const auto& is_kept) {
+    return std::ranges::any_of(routes, [&](const proto::ApplyPart::Route& route) {
+      for (std::uint32_t output = route.output(); output < route.output() + route.count(); ++output) {
+        if (plays(outputs, output, route) && is_kept(outputs[output], route)) return true;
+      }
+      return false;
+    });
+  };
+  const proto::Precedence& apply = part.precedence();
+  return is_any(part.dropped(), [&](auto& own, auto&) { return is_unseen_by(apply, own.patched_by()); }) ||
+         is_any(part.delayed(), [&](auto& own, auto& route) {
+           return own.delay() != route.delay() && is_unseen_by(apply, delay_tag(own));
+         });
+}
+
 std::string_view missing_legs(PerLeg<bool> arriving) {
   return arriving.red == arriving.blue ? "red and blue" : name(arriving.red ? Leg::blue : Leg::red);
 }
@@ -138,12 +163,11 @@ void ApplyProgress::prove(const proto::ShowReceipt& apply, const proto::ApplyPar
   const auto switched = first_switched_.try_emplace({part.receiver(), status->device}, status->sequence).first;
 
   std::vector<bool> is_added(outputs.size());
-  bool was_overtaken = has_given_way_to_a_keep(part.precedence(), table.show(), outputs);
+  bool was_overtaken =
+      has_given_way_to_a_keep(part.precedence(), table.show(), outputs) || has_given_way_to_a_request(part, outputs);
   for (const proto::ApplyPart::Route& route : part.added()) {
     for (std::uint32_t output = route.output(); output < route.output() + route.count(); ++output) {
-      const bool stands = output < outputs.size() && outputs[output].stream() == route.stream() &&
-                          outputs[output].channel() == route.channel() + output - route.output();
-      stands ? void(is_added[output] = true) : void(was_overtaken = true);
+      plays(outputs, output, route) ? void(is_added[output] = true) : void(was_overtaken = true);
     }
   }
   const bool is_spare = part.proof() == proto::ApplyPart::ALL;

@@ -229,13 +229,12 @@ bool plays(const proto::Output& own, const FileOutput& file) {
   return own.stream() != 0 && same_source(own, file.output);
 }
 
-bool came_after(const Table& table, std::uint32_t tag, const proto::Precedence& apply) {
-  if (tag == 0 || std::ranges::count(apply.earlier(), tag) > 0) return false;
-  if (apply.earlier_until() == ~Version{}) return false;
-  return std::ranges::none_of(table.rows(Kind::kReceipt), [&](const proto::Row* row) {
-    const proto::Receipt& it = row->receipt();
-    return tag_of(it.request()) == tag && std::max(it.version(), version_at({it.at()})) <= apply.earlier_until();
-  });
+/// Whether the table took that request in after the sample. Nothing comes after a sample that is not known.
+bool came_after(const Table& table, std::uint32_t tag, std::int64_t sample) {
+  return sample > 0 && std::ranges::none_of(table.rows(Kind::kReceipt), [&](const proto::Row* row) {
+           const proto::Receipt& it = row->receipt();
+           return tag_of(it.request()) == tag && std::max(it.version(), version_at({it.at()})) <= version_at({sample});
+         });
 }
 
 /// The outputs that were changed by the applies which followed the last keep.
@@ -398,24 +397,28 @@ std::vector<bool> outputs_altered(const proto::ShowPart& old, const proto::ShowP
   return altered;
 }
 
+bool is_unseen_by(const proto::Precedence& apply, std::uint32_t tag) {
+  return tag != 0 && std::ranges::count(apply.earlier(), tag) == 0;
+}
+
 LaterChanges later_changes(const Table& table, const proto::ShowPart& old, const proto::Op& op,
                            const Outputs& outputs) {
-  // A table lacks an apply that has ended only if both its copies went back. What it has taken since that apply stays.
-  proto::Precedence ended;
-  ended.set_earlier_until(op.accepted() > 0 ? version_at({op.accepted()}) : ~Version{});
   const std::vector<bool> changed = outputs_between(old, op.show(), outputs);
-  std::vector<const proto::Precedence*> last_applies(outputs.size(), &ended);
+  std::vector<const proto::Precedence*> open_applies(outputs.size());
   for (const proto::Precedence& apply : op.precedences()) {
     for (const std::uint32_t index : apply.outputs()) {
-      if (index < outputs.size()) last_applies[index] = &apply;
+      if (index < outputs.size()) open_applies[index] = &apply;
     }
   }
   LaterChanges later;
   for (std::uint32_t index = 0; index < outputs.size(); ++index) {
-    const proto::Precedence* apply = last_applies[index];
     if (!changed[index]) continue;
-    if (came_after(table, outputs[index].patched_by(), *apply)) later.patched.insert(index);
-    if (came_after(table, delay_tag(outputs[index]), *apply)) later.delayed.insert(index);
+    // A table lacks an apply that has ended only if both its copies went back. What it has taken since that stays.
+    const auto stays = [&, apply = open_applies[index]](std::uint32_t tag) {
+      return apply ? is_unseen_by(*apply, tag) : tag != 0 && came_after(table, tag, op.accepted());
+    };
+    if (stays(outputs[index].patched_by())) later.patched.insert(index);
+    if (stays(delay_tag(outputs[index]))) later.delayed.insert(index);
   }
   return later;
 }

@@ -28,7 +28,10 @@ std::vector<bool> outputs_between(const proto::ShowPart& old, const proto::ShowP
 /// Those, and the outputs that get only another backup, or the device's new delay.
 std::vector<bool> outputs_altered(const proto::ShowPart& old, const proto::ShowPart& next, const Outputs& outputs);
 
-/// The outputs that edits_between() leaves out: the crew set them after the apply, through a store that lacked it.
+/// Whether `tag` is that of a request which the apply did not see. An open apply replaces only what it saw.
+bool is_unseen_by(const proto::Precedence& apply, std::uint32_t tag);
+
+/// The outputs that edits_between() leaves out: the crew may have set them after the apply.
 struct LaterChanges {
   std::set<std::uint32_t> patched;
   std::set<std::uint32_t> delayed;
