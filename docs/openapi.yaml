@@ -32,6 +32,13 @@ paths:
       responses:
         "200": { description: OK, content: { application/json: { schema: { $ref: "#/components/schemas/Controller" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/controller/lead:
+    post:
+      summary: Has this controller take over, if it awaits the command. It is 503 until it leads, and while it hears another store's leader
+      x-needs: operator
+      responses:
+        "200": { description: It leads, content: { application/json: { schema: { $ref: "#/components/schemas/Controller" } } } }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/streams:
     get:
       summary: The show's streams, those that others announce by SAP, and the last announcements that were refused
@@ -1001,10 +1008,11 @@ components:
             properties: { order: *count, time: *time, id: *text, who: *text, what: *text, outcome: *outcome, reason: *text }
     Controller:
       type: object
-      required: [name, leading, epoch, leader, trouble, warning]
+      required: [name, leading, awaits_command, epoch, leader, trouble, warning]
       properties:
         name: *text
         leading: *flag
+        awaits_command: { type: boolean, description: "It hears no leader, and takes over only after POST /api/v1/controller/lead" }
         epoch: *count
         leader: { type: [string, "null"], description: The API of another controller that leads }
         trouble: { type: [string, "null"], description: With the store }

@@ -13,7 +13,8 @@ namespace {
 /// Enough to take over, and then to fetch the show or to found it.
 constexpr Duration kLongestWithoutLeader = 2 * kTakeOver;
 
-/// When any fault lasted, any node that had been on was off, or a controller had another show's file or store.
+/// When any fault lasted, any node that had been on was off, a controller had another show's file or store, or all
+/// awaited the crew's command.
 Spans troubled_times(const CheckContext& context) {
   Spans times = context.history.store_outages();
   const std::vector<NodeId> controllers = controllers_of(context.show);
@@ -21,6 +22,9 @@ Spans troubled_times(const CheckContext& context) {
   for (const NodeId controller : controllers) {
     if (controllers.size() == 1 || context.has_separate_stores) times += outages_of(context, controller);
   }
+  Spans all_wait(between({}, TrueTime::never()));
+  for (const NodeId controller : controllers) all_wait &= context.lineage.standing_by(controller);
+  times += all_wait;
   for (NodeId node = 0; node < context.node_count(); ++node) {
     const NodeHistory& history = context.history.node(node);
     if (history.ever_runs() || context.versions.at_start(node)) times += history.off() + history.frozen;
@@ -42,6 +46,38 @@ void judge_leadership(CheckContext& context) {
   if (due >= context.history.end()) return;
   context.report[Promise::ack].add(
       {due, "no controller", fmt::format("led, after {} s with no fault", kLongestWithoutLeader / 1s)});
+}
+
+/// Of controllers with stores of their own, the first leads until the crew has told another to. Any other leads only on
+/// command, and so does one that has stood by, unless its store has since been lost or put back.
+void judge_takeovers(CheckContext& context) {
+  const std::vector<NodeId> controllers = controllers_of(context.show);
+  if (context.report.manifest.world != "sim" || controllers.empty()) return;
+  const auto add = [&](TrueTime at, NodeId controller, const char* what) {
+    context.report[Promise::ack].add({at, context.name(controller), what});
+  };
+  TrueTime first_command = TrueTime::never();
+  for (const NodeId controller : controllers) {
+    for (const TrueTime at : context.lineage.commands(controller)) first_command = std::min(first_command, at);
+  }
+  for (const NodeId controller : controllers) {
+    const bool is_trusted = controller == controllers.front() || !context.has_separate_stores;
+    const Spans standing_by = context.lineage.standing_by(controller);
+    if (is_trusted && !standing_by.empty() && start_of(*standing_by.begin()) < first_command)
+      add(start_of(*standing_by.begin()), controller, "waited for a command, though no other store had led");
+    const std::set<TrueTime> commands = context.lineage.commands(controller);
+    for (const Span term : context.lineage.led_by(controller)) {
+      const auto next = commands.upper_bound(start_of(term));
+      const TrueTime commanded = next == commands.begin() ? TrueTime{} : *std::prev(next);
+      TrueTime since = commanded;
+      for (const TrueTime loss : context.history.node(controller).lost_disks) {
+        if (loss <= start_of(term)) since = std::max(since, loss);
+      }
+      const bool has_stood_by = intersects(standing_by, between(since + 1ms, start_of(term)));
+      if (has_stood_by || (!is_trusted && next == commands.begin()))
+        add(start_of(term), controller, "took over from a store of its own, with no command");
+    }
+  }
 }
 
 /// A backup or an export is given only of a show that the controller confirms.
@@ -84,6 +120,7 @@ void judge_marks_of_restores(CheckContext& context) {
 
 void judge_controllers(CheckContext& context) {
   judge_leadership(context);
+  judge_takeovers(context);
   judge_confirmations(context);
   judge_marks_of_restores(context);
 }

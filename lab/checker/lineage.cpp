@@ -10,7 +10,8 @@ bool Lineage::concerns(const evidence::Record& record) {
   return holds_alternative<evidence::Leads>(record.fact) || holds_alternative<evidence::Descends>(record.fact) ||
          holds_alternative<evidence::Born>(record.fact) || holds_alternative<evidence::FedFrom>(record.fact) ||
          holds_alternative<evidence::Labelled>(record.fact) || holds_alternative<evidence::Confirmed>(record.fact) ||
-         holds_alternative<evidence::Requested>(record.fact);
+         holds_alternative<evidence::Requested>(record.fact) || holds_alternative<evidence::StandsBy>(record.fact) ||
+         holds_alternative<evidence::Commanded>(record.fact);
 }
 
 void Lineage::hear(std::optional<NodeId> controller, const evidence::Record& record, const History& history) {
@@ -26,6 +27,13 @@ void Lineage::hear(std::optional<NodeId> controller, const evidence::Record& rec
   if (const auto* it = std::get_if<evidence::Requested>(&record.fact); it && controller) {
     if (const auto& terms = terms_[*controller]; !terms.empty() && end_of(terms.back().first) >= record.at)
       taken_under_[{it->request, record.at}].insert(terms.back().second);
+  }
+  if (holds_alternative<evidence::Commanded>(record.fact) && controller) commands_[*controller].insert(record.at);
+  if (const auto* it = std::get_if<evidence::StandsBy>(&record.fact); it && controller) {
+    const NodeHistory& node = history.node(*controller);
+    standing_by_[*controller] -= between(record.at, TrueTime::never());
+    if (const std::optional<std::size_t> life = node.life_at(record.at); life && it->is_on)
+      standing_by_[*controller] += between(record.at, end_of(node.lives[*life]));
   }
   const auto* leads = std::get_if<evidence::Leads>(&record.fact);
   if (!leads) return;
@@ -100,6 +108,21 @@ Spans Lineage::times_with(VersionId version) const {
       if (includes(led, version)) times += span;
     }
   }
+  return times;
+}
+
+Spans Lineage::standing_by(NodeId controller) const {
+  return standing_by_.contains(controller) ? standing_by_.at(controller) : Spans{};
+}
+
+std::set<TrueTime> Lineage::commands(NodeId controller) const {
+  return commands_.contains(controller) ? commands_.at(controller) : std::set<TrueTime>{};
+}
+
+Spans Lineage::led_by(NodeId controller) const {
+  Spans times;
+  if (!terms_.contains(controller)) return times;
+  for (const auto& [span, led] : terms_.at(controller)) times += span;
   return times;
 }
 

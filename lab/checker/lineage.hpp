@@ -78,6 +78,13 @@ class Lineage {
   /// Each time that a controller began to lead.
   const std::vector<TrueTime>& takeovers() const { return takeovers_; }
 
+  /// When that controller said that it would lead only on the crew's command.
+  Spans standing_by(NodeId controller) const;
+  /// When the crew gave that controller the command.
+  std::set<TrueTime> commands(NodeId controller) const;
+  /// When it led.
+  Spans led_by(NodeId controller) const;
+
   /// Each time that a controller confirmed its version to a client.
   const std::multimap<TrueTime, evidence::VersionId>& confirmations() const { return confirmations_; }
 
@@ -88,6 +95,8 @@ class Lineage {
   std::map<TrueTime, evidence::VersionId> latest_{{TrueTime{-kForever}, 0}};
   std::map<std::pair<evidence::NameKey, TrueTime>, std::set<evidence::VersionId>> taken_under_;
   std::vector<TrueTime> takeovers_;
+  std::map<NodeId, Spans> standing_by_;
+  std::map<NodeId, std::set<TrueTime>> commands_;
   std::multimap<TrueTime, evidence::VersionId> confirmations_;
 };
 

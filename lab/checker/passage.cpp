@@ -65,7 +65,7 @@ Spans out_of_reach(const CheckContext& context, NodeId device) {
       if (node.role != show::Role::network_switch || node.network == leg)
         cut &= troubled(context, show::path_between(context.show, controller, device, leg));
     }
-    with_all &= cut;
+    with_all &= cut + context.lineage.standing_by(controller);
     const Spans absent = outages_of(context, controller);
     if (controllers.size() == 1 && context.has_leased_store) {
       // At its first start there is a lease only if there has been an earlier run.

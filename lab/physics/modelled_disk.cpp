@@ -55,7 +55,7 @@ std::optional<platform::DiskEvent> ModelledDisk::open() {
   }
   term_ = ++medium_.term;
   medium_.lease_ends = true_now_() + kLease;
-  return platform::DiskOpened{platform::replay_log(medium_.log).contents};
+  return platform::DiskOpened{platform::replay_log(medium_.log).contents, {}, medium_.shared ? 1U : 0U};
 }
 
 std::optional<platform::DiskEvent> ModelledDisk::serve() {

@@ -46,6 +46,11 @@ Action read_keys(Table& table, const Show&) {
   return KeyEvent{kRetire};
 }
 
+Action read_lead(Table& table, const Show&) {
+  if (const auto length = table.find("for")) length->reject("a command to lead is not undone; remove `for`");
+  return LeadEvent{};
+}
+
 // ---- Each verb of the crew, with the reader of its own keys
 
 using Verb = Action (*)(Table&, const Show&);
@@ -69,6 +74,7 @@ constexpr Word<Verb> kCrewVerbs[] = {
     {"restore", read_restore},
     {"change-keys", read_keys<false>},
     {"retire-keys", read_keys<true>},
+    {"lead", read_lead},
     {"apply-show", read_apply_show},
     {"reset-show", read_reset_show},
     {"keep-show", read_keep_show},
@@ -106,6 +112,14 @@ void check_boot(Table& table, const Show& show, const Event& event, const NodeEv
   }
 }
 
+void check_controllers(Table& table, const Show& show, Target any) {
+  any.pick.reset();
+  for (const NodeId node : resolve_nodes(show, any, {})) {
+    if (show.nodes[node].role != Role::controller)
+      table.reject("only a controller can be told to lead, and {} is none; name a controller", show.nodes[node].name);
+  }
+}
+
 }  // namespace
 
 Target* target_of(Action& action) {
@@ -127,6 +141,7 @@ Event read_event(Table& table, const Show& show, std::uint64_t draw) {
     if (crew && target->part == Part::any && target->nodes.empty()) {
       target->part = std::holds_alternative<ReplaceWithSpare>(crew->job) ? Part::device : Part::receiver;
     }
+    if (std::holds_alternative<LeadEvent>(event.action)) check_controllers(table, show, *target);
     check_target(table, show, *target, std::holds_alternative<LinkEvent>(event.action));
   }
   if (const auto* on_node = std::get_if<NodeEvent>(&event.action)) check_boot(table, show, event, *on_node);

@@ -37,8 +37,13 @@ struct KeyEvent {
   bool retire = false;  ///< the older generations; else it adds one
 };
 
+/// The crew runs `corvane lead` at each target, which keeps trying for a while.
+struct LeadEvent {
+  Target target;
+};
+
 /// A new kind of event needs an alternative here, a verb in event_reader.cpp and a case in the conductor.
-using Action = std::variant<LinkEvent, NodeEvent, CrewEvent, KeyEvent>;
+using Action = std::variant<LinkEvent, NodeEvent, CrewEvent, KeyEvent, LeadEvent>;
 
 struct Event {
   Duration at{};                   ///< from the start of the run
@@ -57,7 +62,8 @@ inline bool mounts_foreign_disk(const Event& event) {
 struct Scenario {
   std::string name;
   Duration duration{};
-  std::vector<Event> events;  ///< in order of time, with every repetition written out
+  std::vector<Event> events;         ///< in order of time, with every repetition written out
+  bool has_separate_stores = false;  ///< the controllers do not share one
 
   /// If the events name other show files, these are they, and the run needs `hardware` in place of its show.
   Inventory inventory;

@@ -48,6 +48,7 @@ Scenario read_scenario(Table& top, const Show& first, const LoadOptions& options
   Scenario scenario{.name = std::filesystem::path(top.file).stem()};
   top.read("name", scenario.name);
   scenario.duration = top.need("duration").duration(1ms, kLongestRun);
+  top.read("separate_stores", scenario.has_separate_stores);
   std::vector<Table> blocks = top.blocks("event");
   read_inventory(blocks, first, options, scenario);
   const Show& show = scenario.hardware ? *scenario.hardware : first;

@@ -29,8 +29,17 @@ class DeskIntercom final : public Intercom {
     calls_.push_back({std::move(request), now, now, ahead, backup_});
   }
 
+  void command_to_lead(const std::vector<NodeId>& controllers, TrueTime now) override {
+    for (const NodeId controller : controllers) commands_[controller] = now + kPatienceOfACommand;
+  }
+
   TrueTime collect(TrueTime now, std::vector<Answer>& answers) override {
-    TrueTime next = TrueTime::never();
+    std::erase_if(commands_, [&](const auto& command) {
+      bool leads = false;
+      plant_.at_desk(command.first, [&](control::ControllerApi& desk) { leads = desk.lead(); });
+      return leads || now >= command.second;
+    });
+    TrueTime next = commands_.empty() ? TrueTime::never() : now + kBetweenCommands;
     // Each file builds on the one before, so a later apply must not reach a controller first.
     const bool applying =
         std::ranges::any_of(calls_, [&](const Call& call) { return call.due <= now && call.is_apply(); });
@@ -73,6 +82,9 @@ class DeskIntercom final : public Intercom {
   }
 
  private:
+  static constexpr Duration kPatienceOfACommand = 3s;
+  static constexpr Duration kBetweenCommands = 50ms;
+
   struct Call {
     control::Request request;
     TrueTime sent;
@@ -160,6 +172,7 @@ class DeskIntercom final : public Intercom {
 
   VirtualPlant& plant_;
   std::list<Call> calls_;
+  std::map<NodeId, TrueTime> commands_;  ///< until when each controller is told to lead
   std::shared_ptr<const patch_files::Backup> backup_;
   Duration longest_wait_ = 1s;  ///< between the tries of a request
   TrueTime copies_until_;

@@ -98,7 +98,9 @@ Result<RunOutcome> simulate(const show::Show& show, const show::Scenario& scenar
   const auto recorder = Recorder::open("sim", show, scenario, options);
   if (!recorder) return tl::unexpected(recorder.error());
 
-  const TrueTime ended = play(show, *sources, scenario, with_keys_for(scenario, options), **recorder, unanswered);
+  RunOptions own = with_keys_for(scenario, options);
+  own.has_separate_stores |= scenario.has_separate_stores;
+  const TrueTime ended = play(show, *sources, scenario, own, **recorder, unanswered);
 
   const Usage after = usage_now();
   RunOutcome outcome{.duration = ended - TrueTime{},

@@ -126,6 +126,12 @@ std::size_t Conductor::perform(const show::Event& event) {
                         },
                         [&](const show::CrewEvent& action) { return call_crew(action, situation); },
                         [&](show::KeyEvent action) { return edit_keys(action); },
+                        [&](const show::LeadEvent& action) {
+                          const std::vector<NodeId> nodes = resolve_nodes(show_, action.target, situation);
+                          if (intercom_) intercom_->command_to_lead(nodes, now_);
+                          answers_due_ = now_;
+                          return nodes.size();
+                        },
                     },
                     event.action);
 }

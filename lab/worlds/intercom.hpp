@@ -27,6 +27,9 @@ class Intercom {
   /// With `ahead`, the request is for that long after the first show time that a controller tells.
   virtual void send(control::Request request, std::optional<Duration> ahead, TrueTime now) = 0;
 
+  /// Only the sim has separate stores, and controllers that share theirs need no command.
+  virtual void command_to_lead(const std::vector<NodeId>& /*controllers*/, TrueTime /*now*/) {}
+
   /// Appends the answers that have come. Returns when to call again.
   virtual TrueTime collect(TrueTime now, std::vector<Answer>& answers) = 0;
 };

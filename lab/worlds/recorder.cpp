@@ -13,6 +13,8 @@ constexpr Duration kLongestPlainRun = 10min;
 
 Result<std::unique_ptr<Recorder>> Recorder::open(std::string_view world, const show::Show& show,
                                                  const show::Scenario& scenario, const RunOptions& options) {
+  if (scenario.has_separate_stores && world != "sim")
+    return fail("only the sim gives controllers separate stores; add --sim, or remove `separate_stores`");
   std::unique_ptr<Recorder> recorder(new Recorder(show));
   auto writer = evidence::Writer::create(options.out,
                                          {.world = std::string(world),
@@ -24,7 +26,8 @@ Result<std::unique_ptr<Recorder>> Recorder::open(std::string_view world, const s
   if (!writer) return tl::unexpected(writer.error());
   recorder->writer_ = std::move(*writer);
   if (options.has_leased_store) recorder->conductor().write({{}, evidence::LeasedStore{}});
-  if (options.has_separate_stores) recorder->conductor().write({{}, evidence::SeparateStores{}});
+  if (scenario.has_separate_stores || options.has_separate_stores)
+    recorder->conductor().write({{}, evidence::SeparateStores{}});
   if (!options.disks.empty()) {
     const Contents store = options.kept_store();
     write_kept_show(show, scenario.inventory, options.disks, store, options.keys, recorder->conductor());

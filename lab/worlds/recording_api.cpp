@@ -53,6 +53,10 @@ RecordingApi::RecordingApi(const show::Show& hardware, const show::Inventory& in
     if (holds_alternative<control::ShowChanged>(event) || holds_alternative<control::Leadership>(event)) follow_show();
     if (const auto* reply = std::get_if<control::Reply>(&event)) record(*reply);
     if (std::holds_alternative<control::KeysRetired>(event)) write(evidence::KeysRetired{});
+    if (const auto* role = std::get_if<control::Leadership>(&event)) {
+      const bool stands_by = role->standby != control::Leadership::Standby::none;
+      if (std::exchange(stands_by_, stands_by) != stands_by) write(evidence::StandsBy{stands_by});
+    }
   });
 }
 
@@ -79,6 +83,11 @@ control::Reply RecordingApi::submit(const control::Request& request) {
   }
   record(reply);
   return reply;
+}
+
+bool RecordingApi::lead() {
+  if (desk_.leadership().standby == control::Leadership::Standby::awaits_command) write(evidence::Commanded{});
+  return desk_.lead();
 }
 
 std::size_t RecordingApi::mute_without_leader(const control::Request& request,

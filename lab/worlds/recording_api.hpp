@@ -43,6 +43,7 @@ class RecordingApi final : public control::ControllerApi {
   std::vector<control::Notice> notices(std::optional<NodeId> only) const override { return desk_.notices(only); }
   std::vector<control::Notice> colleagues() const override { return desk_.colleagues(); }
   void glance(NodeId device) override { desk_.glance(device); }
+  bool lead() override;
   std::size_t mute_without_leader(const control::Request& request, std::optional<control::ShowVersion> up_to) override;
   bool order(NodeId node, control::Order order) override;
   void keep_memo(const std::string& name, std::optional<std::string> text) override {
@@ -81,6 +82,7 @@ class RecordingApi final : public control::ControllerApi {
   mutable std::map<std::string, NodeId> nodes_;
   mutable evidence::VersionId leads_ = 0;
   mutable control::Ticket ticket_ = 0;
+  bool stands_by_ = false;
   mutable TrueTime next_confirmation_;                 ///< none is written before this, unless the version changes
   std::set<std::pair<NodeId, std::uint64_t>> orders_;  ///< that have been written
 

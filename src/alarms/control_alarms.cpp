@@ -52,7 +52,7 @@ Wording wording_of(Kind kind) {
               "Find what sends from that stream's addresses, and turn on source guard at the edge ports."};
     case Kind::second_store:
       return {"store", Cause::duplicate, "A second controller is running, with a store of its own",
-              "It lacks this controller's log and its pending requests.",
+              "It leads only after `corvane lead`, and then lacks this controller's log and its pending requests.",
               "Stop one of the two, or give both the same etcd."};
     case Kind::wrong_file:
       return {"file", Cause::other_show, "The boxes have another show than the controller's file",

@@ -3,7 +3,6 @@
 #include "api/plant_views.hpp"
 #include "api/service.hpp"
 #include "api/views.hpp"
-#include "control/stands_by.hpp"
 #include "media/cadence.hpp"
 #include "show/names.hpp"
 
@@ -45,23 +44,28 @@ Json health_of(Service& service) {
 void get_health(Service& service, const Call& call) { call.answer(health_of(service)); }
 
 /// It is an error all the same, so that the client goes on looking for a leader.
-void answer_without_store(const Call& call, const std::string& trouble) {
-  const Json alarm{{"key", "store"},
-                   {"cause", "store"},
-                   {"severity", "warning"},
-                   {"title", "No controller is known to lead"},
-                   {"effect", "The show plays on, but only mutes act, and no other alarm can be seen."},
-                   {"advice", trouble + ". Mend the store, or bring most members of etcd back."},
-                   {"clearing", false},
-                   {"shelved", nullptr}};
-  call.answer({{"error", "this controller cannot use its store: " + trouble}, {"alarms", Json::array({alarm})}}, 503);
+void answer_without_leader(const Call& call, const control::Leadership& now) {
+  const bool waits = now.standby == control::Leadership::Standby::awaits_command;
+  const Json alarm{
+      {"key", "store"},
+      {"cause", "store"},
+      {"severity", "warning"},
+      {"title", waits ? "This controller waits for the command to lead" : "No controller is known to lead"},
+      {"effect", "The show plays on, but only mutes act, and no other alarm can be seen."},
+      {"advice", waits ? "Bring the last leader back. Or make sure that it is off, and run `corvane lead`."
+                       : now.trouble + ". Mend the store, or bring most members of etcd back."},
+      {"clearing", false},
+      {"shelved", nullptr}};
+  const std::string error = waits ? now.trouble : "this controller cannot use its store: " + now.trouble;
+  call.answer({{"error", error}, {"alarms", Json::array({alarm})}}, 503);
 }
 
 void get_alarms(Service& service, const Call& call) {
   if (const control::Leadership now = service.leadership(); !now.leading) {
-    if (now.trouble.empty() || now.trouble == control::kStandsBy || service.knows_a_leader())
+    if (now.trouble.empty() || now.standby == control::Leadership::Standby::another_store_leads ||
+        service.knows_a_leader())
       return service.send_to_leader(call, now);
-    return answer_without_store(call, now.trouble);
+    return answer_without_leader(call, now);
   }
   const Json health = health_of(service);
   if (health["verdict"] == "unknown" && health["alarms"].empty())

@@ -44,6 +44,23 @@ void serve_index(Service& service) {
        }});
 }
 
+void serve_lead(Service& service) {
+  const auto lead = [&service](const Call& call, std::string_view) {
+    service.hatch.ask(
+        [](control::ControllerApi& desk) {
+          const bool has_taken_over = desk.lead();
+          return std::pair(has_taken_over, desk.leadership());
+        },
+        [&service, call](const std::pair<bool, control::Leadership>& answer) {
+          const auto& [has_taken_over, leadership] = answer;
+          if (has_taken_over) return call.answer(service.describe(leadership));
+          if (!leadership.leading) return service.send_to_leader(call, leadership);
+          call.refuse(503, "the controller is to lead, but has yet to hear the plant; try again");
+        });
+  };
+  service.router.add({"POST", "/api/v1/controller/lead", Role::operator_, lead});
+}
+
 }  // namespace
 
 Service::Service(const show::Show& file, NodeId node, std::unique_ptr<http::Server> listener, Access access,
@@ -58,6 +75,7 @@ Service::Service(const show::Show& file, NodeId node, std::unique_ptr<http::Serv
       name_(file.nodes[node].name),
       notice_(std::move(notice)) {
   serve_index(*this);
+  serve_lead(*this);
   serve_changes(*this);
   serve_show_diff(*this);
   serve_listings(*this);
@@ -106,9 +124,11 @@ void Service::send_to_leader(const Call& call, const control::Leadership& leader
         307, {{"error", fmt::format("{} is standing by; the leader is at {}", name_, leader)}, {"leader", leader}});
     response.headers["location"] = leader + call.target;
   } else {
+    const char* how =
+        leadership.standby == control::Leadership::Standby::none ? "cannot use its store" : "is standing by";
     response = error_response(503, leadership.trouble.empty()
                                        ? name_ + " does not lead just now, and knows of nobody who does; try again"
-                                       : fmt::format("{} cannot use its store: {}", name_, leadership.trouble));
+                                       : fmt::format("{} {}: {}", name_, how, leadership.trouble));
     response.headers.emplace("retry-after", "1");
   }
   call.responder->respond(std::move(response));
@@ -124,6 +144,7 @@ Json Service::describe(const control::Leadership& leadership) const {
   const assembly::StoreNotice notice = notice_();
   return {{"name", name_},
           {"leading", leadership.leading},
+          {"awaits_command", leadership.standby == control::Leadership::Standby::awaits_command},
           {"epoch", leadership.epoch},
           {"leader", leadership.leading ? Json() : text_or_null(notice.leader)},
           {"trouble", text_or_null(leadership.trouble)},

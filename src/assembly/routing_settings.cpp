@@ -408,6 +408,8 @@ nodes::ControllerConfig controller_config(const show::Show& show, NodeId node) {
                                    std::bind_front(compile_revision, false), std::bind_front(compile_revision, true),
                                    compile_kept, std::bind_front(&KindOfRun::settle, here), digest_of_first_file},
                                   show.any_address}};
+  const auto is_controller = [](const show::Node& it) { return it.role == show::Role::controller && !it.removed; };
+  config.routing.is_first = std::none_of(show.nodes.begin(), show.nodes.begin() + node, is_controller);
   for (NodeId peer = 0; peer < show.nodes.size() && !show.any_address; ++peer) {
     config.peers[show.nodes[peer].uid] = addresses_of(peer);
   }

@@ -67,12 +67,14 @@ class StoreAndServer final : public assembly::ControllerServices {
  private:
   void complain(const control::Leadership& leadership) {
     const std::string trouble = leadership.trouble.empty() ? store_->notice().warning : leadership.trouble;
-    if (!trouble.empty() && !troubled_) print_log("\ncorvane: {}: {}\n", name_, trouble);
+    const bool is_news = std::exchange(standby_, leadership.standby) != leadership.standby || !troubled_;
+    if (!trouble.empty() && is_news) print_log("\ncorvane: {}: {}\n", name_, trouble);
     troubled_ = !trouble.empty();
   }
 
   std::string name_;
   bool troubled_ = false;
+  control::Leadership::Standby standby_{};
   FoldedAtTheEnd folded_;
   std::unique_ptr<store::Store> store_;
   api::Service service_;

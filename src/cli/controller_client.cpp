@@ -260,6 +260,7 @@ Result<Json> ControllerClient::health(const std::vector<std::string>& addresses,
   if (!token_.empty()) request.headers["authorization"] = "Bearer " + token_;
   Result<Json> best = fail("no controller answers");
   std::vector<std::string> to_ask = addresses;
+  bool has_candidate = false;
   for (std::size_t next = 0; next < to_ask.size(); ++next) {
     const Result<http::Address> address = address_of(to_ask[next]);
     if (!address) return fail("--controller: {}", address.error().message);
@@ -270,7 +271,12 @@ Result<Json> ControllerClient::health(const std::vector<std::string>& addresses,
     const Json answer = Json::parse(response->body, nullptr, false);
     if (!answer.contains("verdict")) return fail("{}", error_in(*response));
     if (answer["controller"]["leading"]) return answer;
-    best = fail("no controller leads");
+    if (answer["controller"].value("awaits_command", false)) {
+      best = fail("no controller leads; to have the one at {0} take over, run `corvane lead --controller {0}`",
+                  address->url());
+      has_candidate = true;
+    }
+    if (!has_candidate) best = fail("no controller leads");
     const Json named = answer["controller"].value("leader", Json());
     const auto leader = http::Address::parse(named.is_string() ? named.get<std::string>() : "");
     if (!leader || next >= addresses.size()) continue;

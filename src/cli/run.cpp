@@ -18,6 +18,7 @@
 #include "cli/help.hpp"
 #include "cli/key.hpp"
 #include "cli/label.hpp"
+#include "cli/lead.hpp"
 #include "cli/log.hpp"
 #include "cli/meters.hpp"
 #include "cli/network_test.hpp"
@@ -58,6 +59,7 @@ const std::vector<Command> kCommands = {
     {"playback", "Play, stop and seek the show's WAV files, on one sample at every sender", declare_playback},
     {"record", "Start and stop takes, on one sample at every recorder", declare_record},
     {"order", "Give a clock an order, such as to count the missing voters as off", declare_order},
+    {"lead", "Have a controller with a store of its own take over", declare_lead},
     {"show", "Compare an edited show file with the running show, and apply it", declare_show},
     {"backup", "Write the show, the patch, outputs, labels and scenes to one file", declare_backup},
     {"restore", "Go back to a backup, while the show plays", declare_restore},

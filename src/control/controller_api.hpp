@@ -131,9 +131,13 @@ struct LogEntry {
 };
 
 struct Leadership {
+  /// Why a controller that has a usable store does not lead.
+  enum class Standby : std::uint8_t { none, another_store_leads, awaits_command };
+
   bool leading = false;
   std::uint64_t epoch = 0;
   std::string trouble;  ///< with the store, for people. Empty when there is none
+  Standby standby = Standby::none;
 
   bool operator==(const Leadership&) const = default;
 };
@@ -215,8 +219,12 @@ class ControllerApi {
   /// Answers at once: `pending` if the request is new and fits the show, or how it stands if this is a retry.
   virtual Reply submit(const Request& request) = 0;
 
-  /// With no store, sends a request's mutes unsaved. Returns to how many receivers, which is zero for other requests.
-  /// A receiver whose show is later than `up_to` is left out, as it may be in another zone.
+  /// The crew's command to lead, which counts only while this controller awaits it. True once it leads, and has found
+  /// no other leader at work. Give the controller a turn afterwards.
+  virtual bool lead() = 0;
+
+  /// While it does not lead, sends a request's mutes unsaved. Returns to how many receivers, which is zero for other
+  /// requests. A receiver whose show is later than `up_to` is left out, as it may be in another zone.
   virtual std::size_t mute_without_leader(const Request& request, std::optional<ShowVersion> up_to = {}) = 0;
 
   /// How a request stands now, with what it waits for. Empty if the log does not have it.

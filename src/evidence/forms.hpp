@@ -72,6 +72,8 @@ inline auto form(SwitchedOff& r)         { return Form("switched-off", r.node); 
 inline auto form(Ticketed& r)            { return Form("ticket", r.request, r.ticket); }
 inline auto form(Confirmed& r)           { return Form("confirmed", r.version); }
 inline auto form(KeepsDelay&)            { return Form("keeps-delay"); }
+inline auto form(StandsBy& r)            { return Form("stands-by", r.is_on); }
+inline auto form(Commanded&)             { return Form("commanded"); }
 inline auto form(Leads& r)               { return Form("leads", r.version, r.show, r.request, r.birth); }
 inline auto form(Descends& r)            { return Form("descends", r.version, r.ancestor); }
 inline auto form(FedFrom& r)             { return Form("fed-from", r.version, r.stream, r.inputs); }

@@ -515,6 +515,14 @@ struct Ordered {
 /// A controller has begun to tell the nodes to drop an old generation of keys.
 struct KeysRetired {};
 
+/// A controller has begun or ceased to need the crew's command before it leads.
+struct StandsBy {
+  bool is_on = false;
+};
+
+/// The crew has told a controller to lead, which was awaiting that.
+struct Commanded {};
+
 // ---- Done by the conductor
 
 enum class BootKind : std::uint8_t {
@@ -600,7 +608,7 @@ using Fact =
                  Sealed, Muted, Missed, AddedVoter, Placed, KeptTable, KeptRoute, LeasedStore, control::TableChange,
                  Runs, Asked, KeepsDelay, ShowDelay, Leads, Descends, Born, Ordered, SeparateStores, KeptDelay, FedFrom,
                  LevelSet, ToneSet, Adjusted, KeepsDelays, KeptSetting, ShowNodeLatency, OtherSource, ShowRestored,
-                 SwitchedOff, Ticketed, Confirmed, Carries>;
+                 SwitchedOff, Ticketed, Confirmed, Carries, StandsBy, Commanded>;
 
 struct Record {
   TrueTime at;

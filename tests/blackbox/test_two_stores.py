@@ -36,5 +36,9 @@ def test_a_rack_that_hears_the_standby_first_obeys_the_leader_and_then_its_succe
 
     plant.controller.interrupt()
     plant.machines["control"] = plant.guest
+    laptop.await_that(lambda: "waits for the command" in plant.ask("alarm", "list", "--wait", 0).stdout)
+    assert "corvane lead" in plant.ask("status").stderr
+    assert "is not saved" in plant.ask("output", "mute", "amp:1", "--wait", 0).stderr
+    laptop.await_that(lambda: "control leads" in plant.ask("lead").stdout)
     laptop.await_that(lambda: plant.ask("route", "list").stdout.count("music") == 2)
     plant.patch("music", "amp:5", outcome="acknowledged")

@@ -62,12 +62,20 @@ class ALeaderWithARival : public testing::Test {
   }
 
   Controller& desk(std::size_t which) { return model.controller(which).desk.value(); }
+  /// As `corvane lead`, which tries until the controller has taken over.
+  void command(std::size_t which) {
+    for (int ms = 0; !desk(which).lead(); ++ms) {
+      ASSERT_LT(ms, 10'000);
+      model.run_for(1ms);
+    }
+  }
   /// The first controller must be in doubt of rack 0 before the second has patched it.
   void expect_doubt_beyond_a_split(const std::set<NodeId>& near) {
     model.is_lost = [&](const Model::Datagram& it) { return near.contains(it.from) != near.contains(it.to); };
     const Request patch{"patch", "crew", Patch{{remove(0, 0)}}};
     for (int ms = 0; desk(1).submit(patch).outcome != Outcome::acknowledged; ++ms) {
       ASSERT_LT(ms, 10'000);
+      desk(1).lead();
       model.run_for(1ms);
     }
     for (const Duration later : {0s, 20s}) {
@@ -87,7 +95,8 @@ class ALeaderThatMissedATakeover : public ALeaderWithARival {
     desk(0).submit({"first", "crew", Patch{{add(2, 4, 1)}}});
     model.run_for(1s);
     model.controller(0).cut = {true, true};
-    model.run_for(6s);
+    command(1);
+    model.run_for(4s);
   }
   Outcome ask(std::size_t which, Action action) {
     const Request request{std::to_string(++requests_), "crew", std::move(action)};
@@ -135,6 +144,51 @@ TEST_F(ALeaderThatMissedATakeover, DropsItsOwnForcedApply) {
   EXPECT_EQ(ask(0, Patch{{add(1, 4, 1)}}), Outcome::acknowledged);
 }
 
+using Standby = Leadership::Standby;
+
+TEST_F(ALeaderWithARival, IsSucceededOnlyOnCommandAndMutesActMeanwhile) {
+  EXPECT_FALSE(desk(1).lead());
+  EXPECT_EQ(desk(1).leadership().standby, Standby::another_store_leads);
+  model.controller(0).power_off();
+  const Request mute{"mute", "crew", Patch{.settings = {{rack(0), 0, {}, Setting::mute, 1}}}};
+  EXPECT_EQ(desk(1).mute_without_leader(mute), 1);
+  model.run_for(100ms);
+  EXPECT_EQ(model.node(0).settings[0][Setting::mute], 1);
+  model.run_for(20s);
+  EXPECT_EQ(desk(1).leadership().standby, Standby::awaits_command) << "a command that came too early must not last";
+  const Request patch{"patch", "crew", Patch{{remove(1, 0)}}};
+  EXPECT_EQ(desk(1).submit(patch).outcome, Outcome::unavailable);
+  command(1);
+  for (int tries = 0; tries < 4; ++tries) desk(1).submit(patch), model.run_for(1s);
+  EXPECT_EQ(desk(1).submit(patch).outcome, Outcome::acknowledged);
+  EXPECT_EQ(model.node(0).settings[0][Setting::mute], 1);
+}
+
+TEST_F(ALeaderWithARival, ThatStartsAloneAwaitsTheCommandAndThenKeepsTheLeadOverARestart) {
+  model.controller(0).power_off();
+  model.controller(1).reboot();
+  model.run_for(10s);
+  EXPECT_EQ(desk(1).leadership().standby, Standby::awaits_command);
+  command(1);
+  model.run_for(1s);
+  model.controller(1).reboot();
+  model.run_for(1s);
+  EXPECT_TRUE(desk(1).leadership().leading);
+}
+
+TEST_F(ALeaderWithARival, ThatHasStoodByAwaitsTheCommandEvenAfterARestart) {
+  model.controller(0).power_off();
+  command(1);
+  model.controller(0).power_on();
+  model.run_for(2s);
+  EXPECT_EQ(desk(0).leadership().standby, Standby::another_store_leads);
+  model.controller(1).power_off();
+  model.controller(0).reboot();
+  model.run_for(10s);
+  EXPECT_EQ(desk(0).leadership().standby, Standby::awaits_command);
+  command(0);
+}
+
 TEST_F(ALeaderWithARival, IsInDoubtBeforeThatCanTakeOver) { expect_doubt_beyond_a_split({model.controller(0).id}); }
 
 TEST_F(ALeaderWithARival, DoubtsARackBeyondASplitThoughItHearsAllKeepers) {
@@ -167,7 +221,8 @@ TEST_F(ALeaderWithARival, DropsWhatItTookWhileCutOffIfThatHasPatchedTheRackSince
     const Request later{fmt::format("later-{}", mix), "crew", Patch{{add(0, 0, mix)}}};
     model.controller(0).cut = {true, true};
     if (restarts) model.controller(0).reboot();
-    model.run_for(6s);
+    command(1);
+    model.run_for(4s);
     ASSERT_EQ(desk(0).submit(early).outcome, Outcome::pending);
     model.run_for(1s);
     desk(1).submit(later);
@@ -201,7 +256,8 @@ TEST_P(ALeaderThatNeverHeardARack, DropsWhatWaitedForItIfTheStandbyHasPatchedItS
   ASSERT_EQ(desk(0).submit(early).outcome, Outcome::pending);
   model.controller(0).cut = {true, true};
   model.node(0).power_on();
-  model.run_for(8s);
+  command(1);
+  model.run_for(6s);
   desk(1).submit(later);
   model.run_for(1s);
   ASSERT_EQ(desk(1).submit(later).outcome, Outcome::acknowledged);
@@ -222,7 +278,9 @@ TEST_F(ALeaderWithARival, DISABLED_ThatItNeverHeardUndoesNoneOfItsWorkAfterShowT
   model.is_lost = [&](const Model::Datagram& it) { return far.contains(it.from) != far.contains(it.to); };
   model.refounded_by -= 37s;
   for (Model::Node* node : {&model.node(0), &model.controller(0), &model.controller(1)}) node->reboot();
-  model.run_for(8s);
+  model.run_for(1s);
+  command(1);
+  model.run_for(7s);
   const Request later{"later", "crew", Patch{{remove(0, 0)}}};
   CORVANE_ASSERT(desk(0).submit({"early", "crew", Patch{{add(0, 0, 1)}}}).outcome == Outcome::pending);
   model.run_for(1s);
@@ -246,6 +304,7 @@ TEST_F(ALeaderWithARival, HasNoDoubtOnceThatHasBeenStopped) {
 
 TEST_F(ALeaderWithARival, ThatSharesNoNetworkWithItSaysSoAndEndsItsRequestsOnceThatIsStopped) {
   model.controller(0).cut.blue = model.controller(1).cut.red = true;
+  command(1);
   model.run_for(10s);
   const Request patch{"patch", "crew", Patch{{remove(0, 0)}}};
   const std::uint64_t promise = desk(0).leadership().epoch;

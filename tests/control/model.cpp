@@ -42,7 +42,7 @@ ControllerSettings settings_of_controller(const Plant& first, const std::vector<
   ShowCompiler compiler{.compile = compile};
   compiler.revise = [=](Bytes current, Bytes next, const Revision&) { return compile(next.empty() ? current : next); };
   compiler.digest = [](Bytes document) { return digest_of(document); };
-  return {uid_of(id), *compile(file), std::move(compiler), sends_beacons};
+  return {uid_of(id), *compile(file), std::move(compiler), sends_beacons, false, id == first.devices.size()};
 }
 
 Contents settings_in(const Contents& disk) {
@@ -238,7 +238,11 @@ void Model::Node::serve_disk(End& end) {
     if (shared && model_.holder_ && model_.elapsed_ < model_.lease_ends_) return;
     if (shared) model_.holder_ = this;
     opened_ = true;
-    end.on_opened(disk.contents);
+    if constexpr (std::is_same_v<End, Controller>) {
+      end.on_opened(disk.contents, shared && &model_.nodes_.back()->disk == &disk ? 1 : 0);
+    } else {
+      end.on_opened(disk.contents);
+    }
   } else if (shared && model_.holder_ != this) {
     // The worst store: it tells a deposed leader only when that tries to write.
     if (!std::exchange(writing_, std::nullopt)) return;

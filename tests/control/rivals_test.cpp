@@ -33,16 +33,20 @@ class TwoStores : public testing::Test {
   std::vector<proto::Claim> recorded;
 };
 
-TEST_F(TwoStores, AWorkingLeaderIsNeverOutbidAndIsSucceededOnceItStops) {
+TEST_F(TwoStores, AWorkingLeaderIsNeverOutbidAndIsSucceededOnlyOnCommand) {
   run_for(1s, {&first});
   second.note_promise(99);
   for (int ms = 0; ms < 5000; ++ms) {
+    second.lead();
     run_for(1ms, {&first, &second});
     ASSERT_EQ(first.state(), State::working);
     ASSERT_NE(second.state(), State::working);
   }
   EXPECT_TRUE(first.has_rival(now));
-  run_for(3s, {&second});
+  run_for(30s, {&second});
+  EXPECT_EQ(second.state(), State::waiting);
+  second.lead();
+  run_for(1s, {&second});
   EXPECT_EQ(second.state(), State::working);
 }
 

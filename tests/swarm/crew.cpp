@@ -53,6 +53,18 @@ std::string random_crew(Duration from, Duration until, Dice dice) {
   return text;
 }
 
+std::string random_commands_to_lead(Duration healed, Dice dice) {
+  const auto command = [](const char* controller) { return fmt::format("do = \"lead\"\nnode = \"{}\"", controller); };
+  std::string text;
+  // The crew cannot tell a dead leader from one beyond a split, so it commands at any time.
+  for (Duration at = dice.span(1ms, 6s); at < healed; at += dice.span(500ms, 6s))
+    text += event(at, command(dice.chance(0.7) ? "standby" : "controller"));
+  const bool prefers_standby = dice.chance(0.5);
+  for (const Duration at : {healed, healed + 3s})
+    text += event(at, command((at == healed) == prefers_standby ? "standby" : "controller"));
+  return text;
+}
+
 std::string random_armed_changes(Duration until, Dice dice) {
   std::string text;
   for (Duration at = 3s + dice.span(1ms, 8s); at + 4s < until; at += 1s + dice.span(100ms, 8s)) {

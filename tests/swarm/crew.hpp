@@ -17,6 +17,9 @@ std::string random_crew(Duration from, Duration until, Dice dice);
 /// cut.
 std::string random_armed_changes(Duration until, Dice dice);
 
+/// For controllers with stores of their own. The last commands come once all is `healed`.
+std::string random_commands_to_lead(Duration healed, Dice dice);
+
 /// Wide routes, and swaps, delays and removals of some of their outputs.
 std::string random_ranges(Duration until, Dice dice);
 

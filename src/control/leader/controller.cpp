@@ -5,13 +5,15 @@
 #include "control/leader/listings.hpp"
 #include "control/leader/term.hpp"
 #include "control/show/file_places.hpp"
-#include "control/stands_by.hpp"
 #include "control/stored.hpp"
 
 namespace corvane::control {
 namespace {
 
-constexpr char kIdKey[] = "store";
+constexpr char kRecordKey[] = "store";
+constexpr char kStandsBy[] = "another controller leads this plant from another store; stop one of the two";
+constexpr char kAwaitsCommand[] =
+    "no controller is known to lead, and this one takes over only on command: run `corvane lead` at it";
 
 }  // namespace
 
@@ -30,6 +32,7 @@ Controller::Controller(ControllerSettings settings, std::uint64_t entropy, Outle
       key_server_(outlet.keys(), transport_, now_()),
       sends_beacons_(settings.sends_beacons),
       has_foreign_switches_(settings.has_foreign_switches),
+      is_first_(settings.is_first),
       greeting_{.life = Random(~entropy).next() | 1},
       greet_at_(now_()),
       challenges_(greeting_.life) {
@@ -99,12 +102,14 @@ void Controller::note_node(LocalTime arrived) {
 }
 
 void Controller::hear(Uid controller, const Beacon& beacon) {
-  if (controller == uid_ && beacon.life != greeting_.life && !beacon.claim.empty()) namesake_heard_ = now_();
-  const Keyring& ring = outlet_.keys().ring();
-  for (const KeyGeneration& generation : ring.generations) {
-    const auto fields = rivals_ ? decrypt(beacon.claim, derive_key(generation.secret, "claim")) : std::nullopt;
-    if (const auto claim = fields ? decode<proto::Claim>(*fields) : std::nullopt) return rivals_->hear(*claim, now_());
+  std::optional<proto::Claim> claim;
+  for (const KeyGeneration& generation : outlet_.keys().ring().generations) {
+    if (const auto fields = decrypt(beacon.claim, derive_key(generation.secret, "claim")))
+      claim = decode<proto::Claim>(*fields);
   }
+  if (controller == uid_ && beacon.life != greeting_.life && !beacon.claim.empty() && !(claim && claim->waits()))
+    namesake_heard_ = now_();
+  if (claim && rivals_) rivals_->hear(*claim, now_());
 }
 
 void Controller::hear(Leg leg, Uid node, StatusReport&& bulletin, LocalTime arrived) {
@@ -200,13 +205,19 @@ void Controller::on_opened(const Contents& contents, std::uint64_t cluster) {
     if (const Result<> readable = check_format(value); !readable) return on_failed(readable.error().message);
   }
   if (const Result<> begun = begin_term(); !begun) return on_failed(begun.error().message);
-  auto record = from_stored<proto::StoreRecord>(store_[kIdKey]).value_or(proto::StoreRecord{});
-  unsaved_id_.reset();
-  if (record.id() == 0) {
-    record.set_id(random_.next() | 1);
-    unsaved_id_ = to_stored(record);
-  }
-  rivals_.emplace(random_.next() | 1, record.id() ^ cluster, colleagues_.empty() && !sends_beacons_);
+  record_ = from_stored<proto::StoreRecord>(store_[kRecordKey]).value_or(proto::StoreRecord{});
+  has_unsaved_record_ = record_.id() == 0;
+  if (record_.id() == 0) record_.set_id(random_.next() | 1);
+  const bool is_trusted = record_.lead() == proto::StoreRecord::UNDECIDED
+                              ? cluster != 0 || is_first_
+                              : record_.lead() == proto::StoreRecord::BY_ITSELF;
+  rivals_.emplace(random_.next() | 1, record_.id() ^ cluster, colleagues_.empty() && !sends_beacons_, !is_trusted);
+  if (!is_trusted) term_.reset();
+}
+
+void Controller::remember(proto::StoreRecord::Lead lead) {
+  has_unsaved_record_ |= record_.lead() != lead;
+  record_.set_lead(lead);
 }
 
 /// The store outranks the file, which counts only when it is applied.
@@ -228,13 +239,13 @@ Result<> Controller::begin_term() {
 }
 
 void Controller::on_committed() {
-  unsaved_id_.reset();
   rivals_->end_commit();
   term_->on_committed(now_());
   follow_term();
 }
 
 void Controller::on_failed(std::string why) {
+  has_unsaved_record_ = true;
   if (term_) return term_->on_failed(std::move(why), now_());
   trouble_ = std::move(why);
   rivals_.reset();
@@ -248,13 +259,13 @@ void Controller::on_fenced() {
   trouble_.clear();
 }
 
-LocalTime Controller::lead() {
+LocalTime Controller::take_turn() {
   if (term_) rivals_->note_promise(term_->show().promise());
   LocalTime next = rivals_->run(now_());
-  const bool stands_by = rivals_->state() == Rivals::State::standing_by;
-  if (stands_by && term_ && term_->is_settled()) {
+  const bool stands_by = rivals_->needs_command();
+  remember(stands_by ? proto::StoreRecord::ON_COMMAND : proto::StoreRecord::BY_ITSELF);
+  if (stands_by && term_ && term_->is_settled() && !has_unsaved_record_) {
     term_.reset();
-    trouble_ = kStandsBy;
   } else if (!stands_by && !term_) {
     // It leads again as a new life, on what may be an old store.
     if (const Result<> begun = begin_term(); !begun) on_failed(begun.error().message);
@@ -265,8 +276,9 @@ LocalTime Controller::lead() {
   if (rivals_->has_just_lost_rival(now_())) term_->receivers().note_lost_rival(now_());
   next = std::min(next, term_->run(rivals_->state() == Rivals::State::working, !rivals_->is_alone(), now_()));
   follow_term();
-  if (std::optional<Transaction> transaction = term_->begin_commit(unsaved_id_ || rivals_->wants_commit(), now_())) {
-    if (unsaved_id_) (*transaction)[kIdKey] = unsaved_id_;
+  if (std::optional<Transaction> transaction =
+          term_->begin_commit(has_unsaved_record_ || rivals_->wants_commit(), now_())) {
+    if (std::exchange(has_unsaved_record_, false)) (*transaction)[kRecordKey] = to_stored(record_);
     rivals_->begin_commit();
     corvane::apply(*transaction, store_);
     outlet_.commit(std::move(*transaction));
@@ -276,7 +288,7 @@ LocalTime Controller::lead() {
 
 LocalTime Controller::run() {
   key_server_.run(now_());
-  const LocalTime next = rivals_ ? lead() : LocalTime::never();
+  const LocalTime next = rivals_ ? take_turn() : LocalTime::never();
   if (key_server_.take_retirement()) events_.emplace_back(KeysRetired{});
   if (const Leadership present = leadership(); present != announced_) events_.push_back(announced_ = present);
   for (Event& event : std::exchange(events_, {})) {
@@ -289,7 +301,7 @@ LocalTime Controller::run() {
 /// A node keeps one address for each controller of the show, for as long as beacons come from there. So of two machines
 /// that run as one controller, the one that stands by must send the nodes none.
 bool Controller::leaves_nodes_to_namesake() const {
-  const bool stands_by = !rivals_ || rivals_->state() == Rivals::State::standing_by;
+  const bool stands_by = !rivals_ || rivals_->needs_command();
   return stands_by && namesake_heard_ && now_() - *namesake_heard_ < 3 * kStatusReportInterval;
 }
 
@@ -314,15 +326,20 @@ LocalTime Controller::greet() {
 
 Reply Controller::submit(const Request& request) {
   if (term_) return term_->submit(request, now_());
-  if (rivals_) return {request.id, Outcome::unavailable, {}, trouble_};
+  if (rivals_) return {request.id, Outcome::unavailable, {}, leadership().trouble};
   return {request.id,
           Outcome::unavailable,
           {},
           trouble_.empty() ? "this controller does not lead" : "the controller cannot open its store: " + trouble_};
 }
 
+bool Controller::lead() {
+  if (rivals_) rivals_->lead();
+  return term_ && rivals_->state() == Rivals::State::working;
+}
+
 std::size_t Controller::mute_without_leader(const Request& request, std::optional<ShowVersion> up_to) {
-  return term_ || rivals_ ? 0 : leaderless_mutes_.submit(request, up_to, now_());
+  return term_ ? 0 : leaderless_mutes_.submit(request, up_to, now_());
 }
 
 std::optional<Reply> Controller::reply(std::string_view id) const {
@@ -447,7 +464,13 @@ bool Controller::has_saved_memo(const std::string& name) const { return term_ &&
 
 std::map<std::string, std::string> Controller::memos() const { return term_ ? term_->memos().all() : Memos().all(); }
 
-Leadership Controller::leadership() const { return term_ ? term_->leadership() : Leadership{.trouble = trouble_}; }
+Leadership Controller::leadership() const {
+  if (term_) return term_->leadership();
+  if (!rivals_ || !rivals_->needs_command()) return {.trouble = trouble_};
+  if (rivals_->state() == Rivals::State::waiting)
+    return {.trouble = kAwaitsCommand, .standby = Leadership::Standby::awaits_command};
+  return {.trouble = kStandsBy, .standby = Leadership::Standby::another_store_leads};
+}
 
 std::optional<ShowTime> Controller::show_time() const {
   return term_ ? term_->receivers().time().show_time(now_()) : std::nullopt;

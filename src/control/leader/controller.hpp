@@ -27,6 +27,7 @@ struct ControllerSettings {
   ShowCompiler compiler;
   bool sends_beacons = false;         ///< because addresses are not fixed
   bool has_foreign_switches = false;  ///< which have no keys
+  bool is_first = true;               ///< of its file's controllers. No other leads unasked from a store of its own
 };
 
 /// A turn is any number of on_*() and ControllerApi calls, then run().
@@ -49,7 +50,7 @@ class Controller final : public ControllerApi {
   /// A SAP packet, from anyone. False if it is refused.
   bool on_announcement(const wire::Datagram& datagram) { return directory_.hear(datagram, now_()); }
 
-  /// `cluster` tells the servers that keep a shared store from any others.
+  /// `cluster` tells the servers that keep a shared store from any others. It is zero for a store of its own.
   void on_opened(const Contents& contents, std::uint64_t cluster = 0);
   void on_followed(const Contents& contents);
   void on_committed();
@@ -64,6 +65,7 @@ class Controller final : public ControllerApi {
   bool is_deaf() const { return term_ ? now_() - heard_ > 2s : has_store_ && !rivals_; }
 
   Reply submit(const Request& request) override;
+  bool lead() override;
   std::size_t mute_without_leader(const Request& request, std::optional<ShowVersion> up_to = {}) override;
   std::optional<Reply> reply(std::string_view id) const override;
   bool has_stored(std::string_view id) const override;
@@ -95,7 +97,8 @@ class Controller final : public ControllerApi {
 
  private:
   Result<> begin_term();
-  LocalTime lead();
+  LocalTime take_turn();
+  void remember(proto::StoreRecord::Lead lead);
   bool hear(Leg leg, ControlTransport::Signer signer, proto::ShowReport&& report, LocalTime arrived);
   void hear(Uid controller, const Beacon& beacon);
   void note_node(LocalTime arrived);
@@ -130,9 +133,10 @@ class Controller final : public ControllerApi {
   std::map<Uid, LocalTime> second_sender_since_;  ///< by receiver
 
   bool sends_beacons_;
-  std::optional<LocalTime> namesake_heard_;     ///< another machine that runs as this controller, and has a store open
+  std::optional<LocalTime> namesake_heard_;     ///< another machine that runs as this controller, and may lead
   LocalTime first_heard_ = LocalTime::never();  ///< any member of the show, whether or not this controller led
   bool has_foreign_switches_;
+  bool is_first_;
   PerLeg<wire::Ipv4> addresses_;
   std::vector<Uid> colleagues_;
   StatusCache staff_board_;
@@ -146,7 +150,8 @@ class Controller final : public ControllerApi {
   std::string trouble_;           ///< why the store does not open
   std::optional<Rivals> rivals_;  ///< while it has a store that it can use
   Contents store_;                ///< for the next term, if this one has to stand by
-  std::optional<Blob> unsaved_id_;
+  proto::StoreRecord record_;
+  bool has_unsaved_record_ = false;
   bool has_store_ = false;
   LocalTime heard_;
   Leadership announced_;

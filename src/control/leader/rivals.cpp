@@ -21,10 +21,17 @@ auto rank_of(const proto::Claim& claim) { return std::tuple(claim.promise(), cla
 
 }  // namespace
 
-Rivals::Rivals(Life life, std::uint64_t store, bool is_alone)
-    : is_alone_(is_alone), state_(is_alone ? State::working : State::listening) {
+Rivals::Rivals(Life life, std::uint64_t store, bool is_alone, bool needs_command) : is_alone_(is_alone) {
   own_.set_life(life);
   own_.set_store(store);
+  if (!needs_command) lead();
+}
+
+void Rivals::lead() {
+  if (state_ != State::waiting) return;
+  state_ = is_alone_ ? State::working : State::listening;
+  hearing_since_.reset();
+  is_urgent_ = true;
 }
 
 bool Rivals::is_rival(const Other& other, LocalTime now) { return other.rival_at && now - *other.rival_at < kSilence; }
@@ -91,6 +98,7 @@ Rivals::State Rivals::next_state(LocalTime now) const {
     if (is_rival(other, now) && (!works || rank_of(other.claim) > rank_of(own_))) return State::standing_by;
     is_in_doubt = true;
   }
+  if (needs_command()) return State::waiting;
   return works || listened >= (is_in_doubt ? kLongestListening : kListening) ? State::working : State::listening;
 }
 
@@ -112,6 +120,7 @@ proto::Claim Rivals::claim(LocalTime now) {
   claimed_.push_back(now);
   own_.set_sequence(own_.sequence() + 1);
   own_.set_works(state_ == State::working);
+  own_.set_waits(needs_command());
   proto::Claim claim = own_;
   for (const auto& [life, other] : others_) {
     proto::Claim::Echo& echo = *claim.add_echoes();

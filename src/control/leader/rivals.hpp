@@ -1,4 +1,5 @@
-// Keeps a plant to one leader, even among controllers that share no store. A working leader is never outbid.
+// Keeps a plant to one leader, even among controllers that share no store. A working leader is never outbid,
+// and a controller that has stood by leads again only on the crew's command.
 #pragma once
 
 #include <deque>
@@ -16,13 +17,18 @@ class Rivals {
     listening,    ///< for other leaders, from when it first hears the plant. It changes nothing at any node
     working,      ///< until it meets a leader with a higher promise, or stops hearing the plant
     standing_by,  ///< until no other leader works
+    waiting,      ///< for the crew's command, or until another leader works
   };
 
   /// For each opening of a store. A controller that `is_alone` can have no rival.
-  Rivals(Life life, std::uint64_t store, bool is_alone);
+  Rivals(Life life, std::uint64_t store, bool is_alone, bool needs_command = false);
 
   State state() const { return state_; }
   bool is_alone() const { return is_alone_; }
+  bool needs_command() const { return state_ == State::standing_by || state_ == State::waiting; }
+
+  /// The crew's command, which counts only while this controller is `waiting`.
+  void lead();
 
   /// Whether a controller with another store is running.
   bool has_rival(LocalTime now) const;
@@ -60,7 +66,7 @@ class Rivals {
   State next_state(LocalTime now) const;
 
   bool is_alone_;
-  State state_;
+  State state_ = State::waiting;
   proto::Claim own_;
   std::deque<LocalTime> claimed_;  ///< when each of the last claims was made
   std::map<Life, Other> others_;
