@@ -19,7 +19,6 @@ Duration latency_at(const LatencyClaim& claim, ShowTime stamp) {
 }  // namespace
 
 Duration LatencyListener::hear(const LatencyClaim& claim, ShowTime stamp, LocalTime now) {
-  if (claim.version != LatencyClaim::kFromFile) has_controller_run_.set(true);
   const auto is_recent = [&](const Heard& it) { return it.claim == claim && now - it.at < kRepeatInterval; };
   if (std::ranges::none_of(passed_on_, is_recent) && claims_.push({claim, now})) {
     *std::ranges::min_element(passed_on_, {}, &Heard::at) = {claim, now};
@@ -38,7 +37,6 @@ bool LatencyListener::is_in_doubt(ShowTime stamp) {
 }
 
 void LatencyListener::follow(const LatencyTracker& tracker, Duration in_force, bool has_controller) {
-  if (tracker.best().version != LatencyClaim::kFromFile) has_controller_run_.set(true);
   // This device's own file may be the right one, and then it echoes the neighbours that a controller told.
   const bool follows_file = has_controller && tracker.best().version == LatencyClaim::kFromFile;
   files_latency_.set(follows_file && tracker.is_overruled() ? tracker.own().latency : 0ns);

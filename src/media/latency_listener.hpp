@@ -36,12 +36,7 @@ class LatencyListener {
   /// Whether a change that this device missed may have given it another latency of its own by that stamp.
   bool is_in_doubt(ShowTime stamp);
 
-  /// True once the settings, a sender or a neighbour has had its latency from a controller. Either thread may set it.
-  const Relaxed<bool>& has_controller_run() const { return has_controller_run_; }
-
   // For control.
-
-  void note_controller() { has_controller_run_.set(true); }
 
   template <class Visit>
   void take_claims(const Visit& visit) {
@@ -64,7 +59,6 @@ class LatencyListener {
   Published<OfDevice> of_device_;
   Relaxed<std::uint16_t> agreed_offset_;
   Relaxed<Duration> files_latency_;  ///< while another file overrules it
-  Relaxed<bool> has_controller_run_;
   PlayerActions& actions_;
   std::optional<LatencyClaim> last_taken_;  ///< by control
   std::array<Heard, 4> passed_on_{};        ///< lately

@@ -197,19 +197,11 @@ SampleTime Playout::first_owed(const Copy& copy, ShowTime now) const {
   return cadence_.is_video() ? std::min(copy.stamp, sample_at(now)) : copy.stamp;
 }
 
-inline bool Playout::is_withheld(const Copy& copy) {
-  if (copy.stamp >= whole_->in_table_from.get()) [[likely]]
-    return false;
-  if (whole_->has_controller_run->get()) return true;
-  whole_->in_table_from.set({});
-  if (whole_->pair != nullptr) whole_->pair->other_than(*whole_).in_table_from.set({});
-  return false;
-}
-
 inline HandOver Playout::hand_over(const Copy& copy, bool is_astray, Precedence precedence) {
   if (copy.packet < noticed_until_) [[unlikely]]
     return HandOver::too_late;
-  if (is_withheld(copy)) return HandOver::no_table;
+  if (copy.stamp < whole_->in_table_from.get()) [[unlikely]]
+    return HandOver::no_table;
   const SampleTime stamp = copy.stamp;
   Block block{route_, copy.packet, stamp, stamp + fire_offset(), copy.content, is_astray || copy.unsettled};
   if (copy.packet == first_ || copy.packet == end_ - 1) [[unlikely]]

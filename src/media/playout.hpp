@@ -128,7 +128,6 @@ class Playout : public PlayoutHook<MergedStream>, public PlayoutHook<class Patch
   void begin_with(const Copy& copy, ShowTime now);
   bool has_waited(const Copy& copy, ShowTime now) const;
   SampleTime first_owed(const Copy& copy, ShowTime now) const;
-  bool is_withheld(const Copy& copy);
   HandOver hand_over(const Copy& copy, bool is_astray, Precedence precedence);
   HandOver hand_over_unless_claimed(const Copy& copy, bool is_astray, Precedence precedence);
   std::size_t part() const;
@@ -217,11 +216,9 @@ struct PatchedRoute {
 
   SourcePair* pair = nullptr;  ///< if it is one of a route's two sources
 
-  /// Before this stamp only the show file asks for the route. That is enough only while no controller has run, since
-  /// the crew may since have muted, turned down or removed the route. One that has sounded plays on, from either
-  /// source.
+  /// The route is silent before this stamp. The device had no table that it could trust, and the crew may have muted,
+  /// turned down or removed the route.
   Shared<SampleTime> in_table_from{SampleTime{}};
-  const Relaxed<bool>* has_controller_run = nullptr;
 
   // Only with two lanes, or in a pair.
   std::vector<Claims> claims;                  ///< of each part

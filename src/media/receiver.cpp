@@ -71,7 +71,7 @@ void Receiver::prepare(std::span<const Route> routes) {
 
 SampleTime Receiver::patch(std::span<const Route> routes, SampleTime from) {
   if (now_) follow_latency(std::max(*now_, time_of(from)));
-  has_file_routes_ = lacks_table_;
+  withholds_ = lacks_table_;
   for (const Route& route : routes) resist_revert(route);
   last_patch_ = compile(routes, from, false);
   collect_routes();
@@ -137,8 +137,7 @@ void Receiver::make_route(const Route& route, const std::shared_ptr<PatchHeader>
   const auto add = [&](const std::shared_ptr<PatchedRoute>& made) {
     Joined& joined = subscribe(made->route.stream);
     ++joined.routes;
-    made->has_controller_run = &player_.intake_.latency_listener().has_controller_run();
-    if (has_file_routes_) made->in_table_from.set(kNoStamp);
+    if (withholds_) made->in_table_from.set(kNoStamp);
     added.push_back(&routes_.emplace(route.output, Patched{{made, header, nullptr}, &joined})->second);
   };
   if (!route.backup) return add(std::make_shared<PatchedRoute>(route, latency_, merged(route.stream), player_actions_));
@@ -182,7 +181,7 @@ void Receiver::post_patch(const std::shared_ptr<PatchHeader>& header, std::multi
                is_prepared = each->joined->is_prepared] { patcher.add(*route, *subscription, is_prepared); });
   }
   for (const auto& [output, kept] : routes_) {
-    if (has_file_routes_ || kept.route->in_table_from.get() != kNoStamp) continue;
+    if (withholds_ || kept.route->in_table_from.get() != kNoStamp) continue;
     steps.add([&patcher, &from = kept.route->in_table_from] { from.set(std::min(from.get(), patcher.stamp())); });
   }
   steps.add([&patcher, header] { patcher.end(*header); });
@@ -216,10 +215,13 @@ void Receiver::collect_routes() {
   publish_plan();
 }
 
-void Receiver::withhold_file_routes() {
-  player_.intake_.latency_listener().note_controller();
-  if (!has_file_routes_) return;
-  for (const auto& [output, patched] : routes_) patched.route->in_table_from.set(kNoStamp);
+void Receiver::set_lacks_table(bool lacks) {
+  lacks_table_ = lacks;
+  if (!lacks || std::exchange(withholds_, true)) return;
+  // As a step, so that it follows any that has yet to end an earlier silence.
+  for (const auto& [output, patched] : routes_)
+    player_.steps_.add([&from = patched.route->in_table_from] { from.set(kNoStamp); });
+  publish();
 }
 
 SampleTime Receiver::patch_stamp() const {

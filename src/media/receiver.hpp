@@ -66,11 +66,9 @@ class Receiver {
   /// A route whose stream was not prepared begins with the first packet to arrive. Before show time, `from` is ignored.
   SampleTime patch(std::span<const Route> routes, SampleTime from = {});
 
-  /// Says whether the routes of the next patches are only the show file's. See PatchedRoute::in_table_from.
-  void set_lacks_table(bool lacks) { lacks_table_ = lacks; }
-
-  /// A controller had run before this device started. The file's routes are withheld, even those that have sounded.
-  void withhold_file_routes();
+  /// While the device lacks a table that it may play, its routes run and are silent. They fall silent at once, and
+  /// sound again from the next patch on. See PatchedRoute::in_table_from.
+  void set_lacks_table(bool lacks);
 
   /// The stamp that the player chose for the last patch (see PatchHeader::agree()), or the wanted one until it has.
   SampleTime patch_stamp() const;
@@ -204,7 +202,7 @@ class Receiver {
 
   IntakeRules rules_;
   bool lacks_table_ = false;
-  bool has_file_routes_ = false;  ///< the last patch was made without a table
+  bool withholds_ = false;  ///< it has lacked a table at some time since just before the last patch
 
   std::multimap<StreamId, Joined> joined_;
   bool is_index_stale_ = false;

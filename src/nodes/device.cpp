@@ -18,7 +18,6 @@ constexpr Duration kGlanceLasts = 3s;
 constexpr Duration kMeterInterval = 100ms;
 constexpr std::uint64_t kReadingsToAPicture = 4;
 
-/// A device that has only its file waits for several of these before it plays.
 constexpr Duration kNoticeInterval = 200ms;
 
 void pace_catching_up(std::vector<MediaEngine::Sending>& senders, media::CatchUpLimits limits) {
@@ -162,22 +161,10 @@ bool Device::follow_keys() {
   return true;
 }
 
-// On a first night the controller comes after the rack, and cannot have muted it. A box that restarts forgets when that
-// was, so the rack goes by the first answers that it gets.
-void Device::hear_of_controller(const Notice& notice, LocalTime now) {
-  constexpr Duration kTimeForAllToAnswer = 3 * kNoticeInterval;
-  if (std::cmp_less_equal(notice.front(), (now - started_).count())) {
-    is_first_night_from_ = std::min(is_first_night_from_, now + kTimeForAllToAnswer);
-  } else if (now < is_first_night_from_) {
-    receiver_.withhold_file_routes();
-  }
-}
-
 void Device::hear_notice(const Notice& notice) {
   const LocalTime now = platform_.clock.now();
   at_ease_ = false;
   if (failovers_) return failovers_->hear(notice, now);
-  if (notice.back() == kHasBeenTold) hear_of_controller(notice, now);
   begin_turn();
   missed_latency_.hear(notice, now);
   const std::optional<media::LatencyClaim> claim = latency_in(notice);

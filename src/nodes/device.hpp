@@ -70,7 +70,6 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   void publish_senders();
   bool follow_keys();
   void tell_neighbours(const Notice& notice) { send_notice(notice, show_, platform_.keys.ring(), network_); }
-  void hear_of_controller(const Notice& notice, LocalTime now);
   void tell_latency(LocalTime now);
   wire::Ipv4 source_of(const media::Stream& stream, Leg leg) const;
   void begin_turn();
@@ -113,8 +112,6 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   platform::Network& network_;
   Uid uid_;
   Uid show_;
-  LocalTime started_ = platform_.clock.now();
-  LocalTime is_first_night_from_ = LocalTime::never();
   LocalTime next_notice_;  ///< of its latency, at the earliest
   bool owes_notice_ = false;
   media::LatencyRange own_latencies_;

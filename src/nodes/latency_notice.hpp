@@ -1,7 +1,7 @@
 // How a device that a controller told passes its latency on to devices that have only a file.
 //
 // Those would follow a sender that has only a file too, and if that file is wrong they would echo this device.
-// A notice also shows that a controller has run. A device that has only a file asks for one with its own claim.
+// A device that has only a file asks for one with its own claim.
 #pragma once
 
 #include <optional>

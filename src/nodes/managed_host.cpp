@@ -4,21 +4,17 @@
 
 #include <algorithm>
 
-#include "nodes/latency_notice.hpp"
-
 namespace corvane::nodes {
 namespace {
 
 /// Any box of the plant can forge a beacon, and every report goes to every controller.
 constexpr std::size_t kMostControllers = 8;
 
-/// One beacon is overdue. A receiver that has only its file waits longer than this before it plays.
+/// One beacon is overdue.
 constexpr Duration kInTouchFor = control::kStatusReportInterval + 200ms;
 
 /// A controller that has just come back has yet to tell the receivers, and to take the applies that waited for it.
 constexpr Duration kInTouchAfter = 3s;
-
-constexpr Duration kLongAgo = 24h * 365 * 50;
 
 platform::Platform with_disk(const platform::Platform& platform, platform::Disk& disk) {
   platform::Platform copy{platform.clock, platform.converters, platform.reporter,
@@ -72,28 +68,7 @@ void ManagedHost::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime
 
 void ManagedHost::on_notice(const wire::Datagram& datagram) {
   const auto notice = running_ ? open_notice(datagram, running_->show.uid, platform_.keys.ring()) : std::nullopt;
-  if (!notice) return;
-  if (device_) device_->hear_notice(*notice);
-  // A grandmaster answers too, since a rack seldom has show time before one is up.
-  const std::optional<media::LatencyClaim> claim = latency_in(*notice);
-  const bool has_only_a_file = claim && claim->version == media::LatencyClaim::kFromFile;
-  const LocalTime now = platform_.clock.now();
-  if (!told_at_) return;
-  if (notice->back() == kHasBeenTold && *notice >= told_notice(now)) answer_at_ = LocalTime::never();
-  if (has_only_a_file) answer_at_ = std::min(answer_at_, now + notice_delay(running_->uid));
-}
-
-Notice ManagedHost::told_notice(LocalTime now) const {
-  return {static_cast<std::uint64_t>(std::min(now - *told_at_, kLongAgo).count()), 0, 0, kHasBeenTold};
-}
-
-void ManagedHost::poll_disks(LocalTime now) {
-  const auto is_told = [this] { return client_.settings() && client_.settings()->show.version > 0; };
-  const bool was_told = is_told();
-  disk_.poll(now);
-  if (link_disk_) link_disk_->poll(now);
-  outlet_.poll_disk(client_);
-  told_at_ = is_told() ? std::optional(told_at_.value_or(was_told ? now : now - kLongAgo)) : std::nullopt;
+  if (notice && device_) device_->hear_notice(*notice);
 }
 
 bool ManagedHost::on_beacon(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
@@ -132,11 +107,9 @@ void ManagedHost::on_carrier(Leg leg, bool up) {
 LocalTime ManagedHost::run() {
   if (std::exchange(stirred_, false)) share_seats();
   const LocalTime now = platform_.clock.now();
-  poll_disks(now);
-  if (now >= answer_at_) {
-    answer_at_ = LocalTime::never();
-    if (told_at_ && running_) send_notice(told_notice(now), running_->show.uid, platform_.keys.ring(), network_);
-  }
+  disk_.poll(now);
+  if (link_disk_) link_disk_->poll(now);
+  outlet_.poll_disk(client_);
   if (auto trouble = disk_.take_trouble()) client_.note_disk_trouble(std::move(*trouble));
   client_.note_recording_trouble(platform_.converters.recording_trouble());
   if (client_.take_news()) client_.settings() && !client_.stands_by() ? follow(*client_.settings()) : stop();
@@ -148,8 +121,8 @@ LocalTime ManagedHost::run() {
     platform_.reporter.show_running(runs.first, runs.second, client_.box());
   const LocalTime host_due = host_ ? host_->run() : LocalTime::never();
   const LocalTime client_due = client_.run(now);
-  return std::min({host_due, client_due, answer_at_, disk_.next_poll(now),
-                   link_disk_ ? link_disk_->next_poll(now) : LocalTime::never()});
+  return std::min(
+      {host_due, client_due, disk_.next_poll(now), link_disk_ ? link_disk_->next_poll(now) : LocalTime::never()});
 }
 
 void ManagedHost::share_seats() {

@@ -38,8 +38,6 @@ class ManagedHost final : public platform::Host {
 
  private:
   void on_notice(const wire::Datagram& datagram);
-  void poll_disks(LocalTime now);
-  Notice told_notice(LocalTime now) const;
   bool on_beacon(Leg leg, const wire::Datagram& datagram, LocalTime arrived);
   void note_beacon(bool has_restarted);
   void follow(control::NodeSettings settings);
@@ -63,9 +61,6 @@ class ManagedHost final : public platform::Host {
   std::optional<LocalTime> last_beacon_;
   RouteOutlet outlet_;
   control::ShowClient client_;
-  std::optional<LocalTime> told_at_;  ///< when a controller first gave it settings. Long ago, if they were on its disk
-  LocalTime answer_at_ =
-      LocalTime::never();  ///< when to say so to a device that has only its file, if no other box has
 
   PerLeg<bool> carrier_;
   bool stirred_ = true;

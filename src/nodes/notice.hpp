@@ -17,8 +17,7 @@ using Notice = std::array<std::uint64_t, 4>;
 /// The last number of any notice but one of the latency. No latency is so long, so every build passes over a kind that
 /// it does not know.
 enum NoticeKind : std::uint64_t {
-  kHasBeenTold = std::uint64_t{1} << 62,  ///< by a controller, so many nanoseconds ago as the first number says
-  kHoldsFailover,                         ///< see nodes/failover_store.hpp for these three
+  kHoldsFailover = (std::uint64_t{1} << 62) + 1,  ///< see nodes/failover_store.hpp for these three
   kDoubtsFailover,
   kSendsBackup,
   kRunsVersion,  ///< see nodes/missed_latency.hpp for these two

@@ -23,24 +23,25 @@ TEST_F(ARackThatStarts, InTheMiddleOfASwapNeverSoundsTheOldRouteThoughAnEditWait
   }
 }
 
-TEST_F(ARackThatStarts, AfterSeveralSwapsWaitsForTheLastOnTheSameStreamAsItsNeighbours) {
+TEST_F(ARackThatStarts, AfterSeveralSwapsWaitsInSilenceForTheLast) {
   model.node(0).power_off();
   model.silent_streams = {3};
   for (const char* stream : {"mix-1", "mix-2", "mix-3"}) ask(Edit{Verb::swap, "*", 0, stream});
   ASSERT_EQ(playing(1), Feeds{stereo(0, 2)});
   model.node(0).power_on();
-  model.on_tick = [&] { ASSERT_NE(playing(0), Feeds{stereo(0, 0)}); };
+  model.on_tick = [&] { ASSERT_THAT(playing(0), testing::AnyOf(Feeds{}, Feeds{stereo(0, 3)})); };
   model.run_for(3s);
-  EXPECT_EQ(playing(0), playing(1));
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 3)});
   model.silent_streams = {};
   model.run_for(1s);
-  EXPECT_EQ(playing(0), Feeds{stereo(0, 3)});
+  EXPECT_EQ(playing(0), playing(1));
 }
 
-TEST_F(ARackThatStarts, AfterOneSwapThatStillWaitsPlaysItsOldRouteWhateverElseItMissed) {
-  model.node(0).power_off();
+TEST_F(ARackThatStarts, AfterASwapThatItHadSavedPlaysItsOldRouteWhateverElseItMissed) {
   model.silent_streams = {3};
-  for (const Edit& edit : {swap(0, 0, 3), swap(0, 0, 3), add(0, 4, 1), swap(0, 4, 2)}) ask(edit);
+  ask(swap(0, 0, 3));
+  model.node(0).power_off();
+  for (const Edit& edit : {swap(0, 0, 3), add(0, 4, 1), swap(0, 4, 2)}) ask(edit);
   model.node(0).power_on();
   model.run_for(3s);
   EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 2)}));
@@ -138,18 +139,18 @@ TEST_F(ARackThatStarts, DISABLED_AsASpareHasTheUnsavedMuteThatWasListedForItsNod
   EXPECT_EQ(sounding, 0);
 }
 
-TEST_F(ARackThatStarts, PlaysItsOldRouteIfOnlyAnotherStreamOfTheRequestHasCome) {
+TEST_F(ARackThatStarts, NeverPlaysTheRouteThatAMissedSwapReplacesThoughTheNewStreamHasYetToCome) {
   model.node(0).power_off();
   model.silent_streams = {2};
   ask(Patch{{swap(0, 0, 2), swap(1, 0, 1), swap(2, 0, 2)}});
-  ASSERT_EQ(playing(1), Feeds{stereo(0, 1)});
+  ASSERT_EQ(playing(2), Feeds{stereo(0, 0)});
   model.node(0).power_on();
+  model.on_tick = [&] { ASSERT_NE(playing(0), Feeds{stereo(0, 0)}); };
   model.run_for(3s);
-  EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 2)});
 }
 
-// tests/bugs/returning-rack-plays-what-an-apply-replaced
-TEST_F(ARackThatStarts, DISABLED_AfterAnApplyOfAStreamThatCameAndDiedIsSilentLikeItsNeighbours) {
+TEST_F(ARackThatStarts, AfterAnApplyOfAStreamThatCameAndDiedIsSilentLikeItsNeighbours) {
   model.node(0).power_off();
   model.run_for(3s);
   const Blob file = model.edited_file([](Plant& it) {

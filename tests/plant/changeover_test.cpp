@@ -107,7 +107,7 @@ TEST(Changeover, ASwapWhoseJoinsAreSlowHasNoGap) {
   EXPECT_EQ(run.report().media.gaps_true, 0);
 }
 
-TEST(Changeover, ARackOnAnOldDiskIsNotTimedForTheRoutesThatNoControllerCouldGiveIt) {
+TEST(Changeover, ARackOnAnEmptyDiskIsNotTimedForTheRoutesThatNoControllerCouldGiveIt) {
   const Rehearsal run(kShow, R"(
     duration = "16s"
     event = [{ at = "4s", do = "add-route", node = "amp-1", output = 3, stream = "mics" },
@@ -115,23 +115,35 @@ TEST(Changeover, ARackOnAnOldDiskIsNotTimedForTheRoutesThatNoControllerCouldGive
              { at = "5s", for = "100ms", do = "power-off", role = "grandmaster", disk = "empty" },
              { at = "6s", for = "500ms", do = "power-off", role = "device", disk = "empty" }])");
   EXPECT_TRUE(run.holds({Promise::play, Promise::gaps, Promise::keep}));
-  EXPECT_GT(*run.report().power_on_to_playing, 1s) << "it waits that long for a controller";
-  EXPECT_LT(*run.report().power_on_to_playing, 2s);
+  EXPECT_LT(*run.report().power_on_to_playing, 1s);
   EXPECT_GT(*run.report().power_on_to_last_route, 6500ms) << "but the wait is told";
 }
 
 TEST(Changeover, AnOutputThatPlaysOnAsItsRouteIsSplitIsTimedFromWhenItBegan) {
-  const Rehearsal run(kShow, R"(
-    duration = "16s"
-    event = [{ at = "4s", do = "add-route", node = "amp-1", output = 1, channels = 1, stream = "mics" },
-             { at = "5s", for = "8s", do = "power-off", role = "controller" },
-             { at = "5s", for = "100ms", do = "power-off", role = "grandmaster", disk = "empty" },
-             { at = "6s", for = "500ms", do = "power-off", role = "device", disk = "empty" }])");
-  EXPECT_TRUE(run.holds({Promise::play, Promise::gaps, Promise::keep}));
-  const auto remnant = run.facts<evidence::RouteStarted>("amp-1").back();
-  ASSERT_TRUE(remnant.output == 1 && remnant.when > TrueTime{} + 13s);
-  EXPECT_GT(*run.report().power_on_to_playing, 1s);
-  EXPECT_LT(*run.report().power_on_to_playing, 2s);
+  // The seed chooses how old the disk is.
+  for (std::uint64_t seed = 1; seed < 30; ++seed) {
+    const Rehearsal run(kShow, R"(
+      duration = "16s"
+      event = [{ at = "3s", do = "save-scene", scene = "house", changes = 0 },
+               { at = "4s", do = "add-route", node = "amp-1", output = 1, channels = 1, stream = "mics" },
+               { at = "5s", for = "8s", do = "power-off", role = "controller" },
+               { at = "5s", for = "100ms", do = "power-off", role = "grandmaster", disk = "empty" },
+               { at = "5.5s", for = "500ms", do = "power-off", role = "device", except = "amp-1", disk = "empty" },
+               { at = "4.5s", for = "2s", do = "power-off", node = "amp-1", disk = "older" }])",
+                        seed);
+    EXPECT_TRUE(run.holds({Promise::play, Promise::gaps, Promise::keep}));
+    const auto remnant = run.facts<evidence::RouteStarted>("amp-1").back();
+    const auto is_before_the_controller = [](const auto& it) {
+      return it.when > TrueTime{} + 7s && it.when < TrueTime{} + 13s;
+    };
+    if (remnant.output != 1 || remnant.when < TrueTime{} + 13s ||
+        std::ranges::none_of(run.facts<evidence::Played>("amp-1"), is_before_the_controller))
+      continue;
+    EXPECT_GT(*run.report().power_on_to_playing, 1s);
+    EXPECT_LT(*run.report().power_on_to_playing, 2s);
+    return;
+  }
+  FAIL() << "no disk had the first table";
 }
 
 TEST(Changeover, ARecallThatWasRefusedBeforeItsSceneWasSavedIsRecordedOnce) {

@@ -24,7 +24,7 @@ std::uint32_t withheld(const Rehearsal& run) {
   return packets;
 }
 
-TEST_F(ARackWithNoController, IsSilentOnAnEmptyDiskAndSaysWhyWhoeverShowsThatAControllerHasRun) {
+TEST_F(ARackWithNoController, IsSilentOnAnEmptyDiskAndSaysWhy) {
   const std::string only_its_sender = R"({ at = "4s", do = "cut", node = "amp", traffic = "control" },)";
   const std::string a_late_sender = only_its_sender + R"({ at = "4s", for = "4s", do = "power-off", node = "desk" })";
   const std::string a_neighbour = R"({ at = "5s", for = "0.3s", do = "power-off", node = "desk", disk = "empty" })";
@@ -57,31 +57,26 @@ TEST_F(ARackWithNoController, PlaysFromItsOwnDisk) {
   EXPECT_EQ(withheld(run), 0u);
 }
 
-TEST_F(ARackWithNoController, PlaysItsFileOnAFirstNightAndPlaysOnWhenAControllerReachesOnlyTheOthers) {
+TEST_F(ARackWithNoController, IsSilentOnAFirstNightUntilAControllerHasReachedIt) {
   const Rehearsal run = play(R"({ at = "0s", for = "5s", do = "power-off", node = "control" },
     { at = "4s", for = "5s", do = "cut", node = "amp", traffic = "control" })");
-  EXPECT_TRUE(run.holds({Promise::play}));
-  EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
-  EXPECT_TRUE(played_throughout(run, "amp"));
-}
-
-TEST_F(ARackWithNoController, ThatMissedTheFirstControllersVisitPlaysOnWhenANeighbourRestarts) {
-  const Rehearsal run = play(R"({ at = "0s", for = "3s", do = "power-off", node = "control" },
-    { at = "2.5s", for = "5.5s", do = "cut", node = "amp", traffic = "control" },
-    { at = "7.5s", do = "power-off", node = "control" }, { at = "10s", for = "0.3s", do = "power-off", node = "wedge" })");
-  EXPECT_TRUE(played_throughout(run, "amp"));
-  EXPECT_EQ(withheld(run), 0u);
-}
-
-TEST_F(ARackWithNoController, ThatIsPlayingItsFileFailsOverToASenderThatAControllerHasTold) {
-  start_with("backup.toml", {kGuest[0], kGuest[1], {R"(to = "amp")", R"(to = "amp", backup = "dj")"}});
-  const Rehearsal run = play(R"({ at = "0s", for = "5s", do = "power-off", node = "control" },
-    { at = "0s", for = "9s", do = "cut", node = "guest", traffic = "media" },
-    { at = "4s", do = "cut", node = "amp", traffic = "control" },
-    { at = "10s", do = "power-off", node = "desk" })");
   EXPECT_TRUE(run.holds({Promise::play, Promise::gaps}));
-  EXPECT_EQ(ends_playing(run, "amp"), Names{"dj"});
-  EXPECT_EQ(withheld(run), 0u);
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
+  EXPECT_GT(run.facts<evidence::Played>("amp").front().when, TrueTime{} + 9s);
+  EXPECT_GT(withheld(run), 6000u);
+}
+
+TEST_F(ARackWithNoController, ThatWasSilentNeverSoundsWhatItsMailboxRemovesOrReplaces) {
+  start_with("guest.toml", kGuest);
+  for (const std::string edit : {R"(do = "remove-route", output = 1)", R"(do = "swap-route", stream = "dj")"}) {
+    const Rehearsal run = play(R"({ at = "3s", do = "cut", node = "guest", traffic = "media" },
+      { at = "4s", for = "5s", do = "cut", node = "amp", traffic = "control" },
+      { at = "4.5s", for = "0.3s", do = "power-off", node = "amp", disk = "empty" },
+      { at = "5s", node = "amp", )" +
+                               edit + " }");
+    EXPECT_TRUE(run.holds({Promise::play, Promise::gaps})) << edit;
+    EXPECT_FALSE(has_played_since(run, 4600ms)) << edit;
+  }
 }
 
 TEST_F(ARackWithNoController, IsSilentOnAnEmptyDiskThoughItBootsBeforeTheNeighbourThatKnows) {
@@ -92,13 +87,11 @@ TEST_F(ARackWithNoController, IsSilentOnAnEmptyDiskThoughItBootsBeforeTheNeighbo
   EXPECT_FALSE(has_played_since(run, 5100ms));
 }
 
-TEST_F(ARackWithNoController, FallsSilentOnAnEmptyDiskAsSoonAsTheOnlyBoxThatKnowsIsUp) {
+TEST_F(ARackWithNoController, IsSilentThoughEveryDiskIsEmpty) {
   const Rehearsal run = after_a_mute(R"({ at = "4s", do = "power-off", node = "control" },
-    { at = "5s", for = "0.3s", do = "power-off", node = ["amp", "desk", "gm"], disk = "empty" },
-    { at = "5s", for = "6s", do = "power-off", node = "wedge" })");
+    { at = "5s", for = "0.3s", do = "power-off", node = ["amp", "wedge", "desk", "gm"], disk = "empty" })");
   EXPECT_TRUE(run.holds({Promise::play, Promise::gaps}));
-  EXPECT_TRUE(has_played_since(run, 10s));
-  EXPECT_FALSE(has_played_since(run, 11500ms));
+  EXPECT_FALSE(has_played_since(run, 5100ms));
   EXPECT_GT(withheld(run), 0u);
 }
 

@@ -722,8 +722,8 @@ TEST_F(LatencyEdits, AnAmplifierWithOnlyAWrongFileTakesTheLatencyFromItsSender) 
   const std::string never_a_controller = R"({ at = "0s", do = "power-off", node = "control" },)";
   for (const std::string& first : {std::string(), never_a_controller}) {
     const Rehearsal run = play(first + boots_alone("amp", "slow.toml"));
-    EXPECT_TRUE(run.holds({Promise::play}));
-    EXPECT_EQ(ends_playing(run, "amp"), first.empty() ? Names{} : Names{"mix"});
+    EXPECT_NE(run.report().verdict(Promise::play), checker::Verdict::broken);
+    EXPECT_TRUE(ends_taking_the_mix(run, "amp"));
     for (const auto& played : run.facts<evidence::Played>("amp")) EXPECT_EQ(played.fire - played.stamp, 192);
     EXPECT_EQ(run.facts<evidence::LatencyChanged>("amp").back().latency, 4ms);
     EXPECT_TRUE(run.facts<evidence::LatencyChanged>("amp").back().by_sender);
@@ -764,14 +764,15 @@ TEST_F(LatencyEdits, AnAmplifierAndItsSenderThatHaveOnlyFilesFollowANeighbourTha
   }
 }
 
-TEST_F(LatencyEdits, AnAmplifierThatGivesUpItsFileForItsSendersAndHearsNoNeighbourIsMarked) {
+TEST_F(LatencyEdits, AnAmplifierThatGivesUpItsFileForItsSendersAndHearsNoNeighbourIsSilent) {
   const Rehearsal run = play(std::string(kSlower) + R"(
     { at = "7s", do = "cut", node = ["desk", "amp"], traffic = "control" },
     { at = "7s", for = "0.3s", do = "power-off", node = "desk", show = "same.toml", disk = "empty" },
     { at = "7s", for = "0.3s", do = "power-off", node = "amp", show = "slow.toml", disk = "empty" })");
   EXPECT_TRUE(run.holds({Promise::play, Promise::align}));
-  EXPECT_EQ(last_latency(run, "amp"), 4ms);
-  EXPECT_TRUE(run.facts<evidence::Played>("amp").back().unlocked);
+  EXPECT_EQ(run.facts<evidence::LatencyChanged>("amp").back().latency, 4ms);
+  EXPECT_TRUE(ends_taking_the_mix(run, "amp"));
+  EXPECT_EQ(run.report().clocks.echo, 0ns);
 }
 
 TEST_F(ShowEdits, ARemovedGrandmasterStopsLeading) {
@@ -1707,10 +1708,10 @@ class AWaitingSwap : public ShowEdits {
   }
 };
 
-TEST_F(AWaitingSwap, KeepsTheOldRouteThoughItWasAskedWhileTheReceiverWasOff) {
+TEST_F(AWaitingSwap, IsSilentIfItWasAskedWhileTheReceiverWasOff) {
   EXPECT_EQ(amp_ends_playing(R"({ at = "6.2s", for = "1s", do = "power-off", node = "amp" },
     { at = "6.5s", do = "swap-route", node = "amp", stream = "dj" })"),
-            Names{"mix"});
+            Names{});
 }
 
 TEST_F(AWaitingSwap, KeepsTheOldRouteThatTheReceiverWasPlayingUnconfirmed) {
@@ -2666,7 +2667,7 @@ TEST_F(ShowEdits, ABlankSenderWithAnAppliedFileNeedsNoExcuseForWrongContent) {
   EXPECT_EQ(with_planted(run, "desk", " table 0 0", " table 0 1").verdict(Promise::play), checker::Verdict::held);
 }
 
-TEST_F(ShowEdits, AFileThatTheLaboratoryMisreadsExcusesNoWrongContentOnceItsNodesAreConfirmed) {
+TEST_F(ShowEdits, AFileThatTheLaboratoryMisreadsIsSilentAndExcusesNoEarlierWrongContent) {
   write("less.toml", kNoTalkback);
   write("same.toml", {});
   write("reused.toml", {{R"({ name = "talkback", from = "desk" })",
@@ -2679,10 +2680,8 @@ TEST_F(ShowEdits, AFileThatTheLaboratoryMisreadsExcusesNoWrongContentOnceItsNode
     { at = "4s", do = "cut", node = ["desk", "wedge"], traffic = "control" },
     { at = "4s", for = "100ms", do = "power-off", node = ["desk", "wedge"], disk = "empty", show = "reused.toml" })");
   ASSERT_TRUE(run.holds({Promise::play}));
-  ASSERT_EQ(with_planted(run, "wedge", " intact ", " wrong ").verdict(Promise::play), checker::Verdict::held);
-  // By this evidence, each was confirmed as soon as it began to go by its file.
-  with_planted(run, "wedge", " table 0 0", " table 0 1");
-  EXPECT_EQ(with_planted(run, "desk", " table 0 0", " table 0 1").verdict(Promise::play), checker::Verdict::broken);
+  EXPECT_EQ(ends_playing(run, "wedge"), Names{});
+  EXPECT_EQ(with_planted(run, "wedge", " intact ", " wrong ").verdict(Promise::play), checker::Verdict::broken);
 }
 
 TEST_F(ShowEdits, AScenarioThatMovesACableIsRefusedWithTheReason) {

@@ -78,6 +78,17 @@ testing::AssertionResult played_unbroken(const Rehearsal& run, const std::string
   return testing::AssertionFailure() << device << " stopped at " << seconds(media::time_of(next) - run.show().start);
 }
 
+/// A rack with no table withholds each packet that it would have played. It must have a table by `sounds_by`.
+testing::AssertionResult takes_its_route_unbroken(const Rehearsal& run, Duration from, Duration sounds_by,
+                                                  Duration until) {
+  for (const media::Gap& gap : run.facts<media::Gap>("amp")) {
+    const bool is_later = gap.first + gap.packets > (run.show().start + from - ShowTime{}) / 1ms;
+    if (is_later && gap.cause != media::GapCause::no_table)
+      return testing::AssertionFailure() << "a gap at " << gap.first;
+  }
+  return run.holds({Promise::gaps}) ? played_unbroken(run, "amp", sounds_by, until) : run.holds({Promise::gaps});
+}
+
 void expect_locked_together(const Rehearsal& run, Duration at) {
   for (const char* device : {"desk", "amp", "wedge"}) EXPECT_EQ(status_at(run, device, at).state, LockState::locked);
   EXPECT_LT(spread(run, {"desk", "amp", "wedge"}, at), 200ns);
@@ -169,29 +180,29 @@ INSTANTIATE_TEST_SUITE_P(Keys, ClockSetting,
                          testing::Values("drift_ppb = 400", "delay_filter = 'lucky'", "ptp_domain = 5",
                                          "election = 'stock'"));
 
-TEST(ADeviceWhoseFileHasOtherClockSettings, PlaysOnWhileItsClockStartsAgain) {
+TEST(ADeviceWhoseFileHasOtherClockSettings, LosesNoPacketWhileItsClockStartsAgain) {
   const Rehearsal run = play(edited({}), {edited({on_top("drift_ppb = 400")})}, 14, R"(
     { at = "0s", for = "8s", do = "power-off", node = "control" },
     { at = "3s", for = "100ms", do = "power-off", node = "amp", show = "1.toml", disk = "empty" })");
-  EXPECT_TRUE(played_unbroken(run, "amp", 7s, 13s));
+  EXPECT_TRUE(takes_its_route_unbroken(run, 7s, 8500ms, 13s));
   EXPECT_TRUE(run.holds({Promise::slew, Promise::align}));
   expect_locked_together(run, 13s);
 }
 
-TEST(ADeviceWhoseFileHasAnotherElection, PlaysOnAndStepsNoClockWhenItHearsTheController) {
+TEST(ADeviceWhoseFileHasAnotherElection, LosesNoPacketAndStepsNoClockWhenItHearsTheController) {
   const Rehearsal run = play(edited({}), {edited({on_top("election = 'stock'")})}, 14, R"(
     { at = "0s", for = "8s", do = "power-off", node = "control" },
     { at = "3s", for = "100ms", do = "power-off", node = "amp", show = "1.toml", disk = "empty" })");
-  EXPECT_TRUE(played_unbroken(run, "amp", 7s, 13s));
+  EXPECT_TRUE(takes_its_route_unbroken(run, 7s, 8500ms, 13s));
   EXPECT_TRUE(run.holds({Promise::slew, Promise::align}));
   expect_locked_together(run, 13s);
 }
 
-TEST(APlantThatStartedFromAFileWithAnotherDomain, PlaysOnAndStepsNoClockWhenItHearsTheController) {
+TEST(APlantThatStartedFromAFileWithAnotherDomain, LosesNoPacketAndStepsNoClockWhenItHearsTheController) {
   const Rehearsal run = play(edited({kTransparent}), {"ptp_domain = 5\n" + edited({kTransparent})}, 16, R"(
     { at = "2s", for = "7s", do = "power-off", node = "control" },
     { at = "3s", for = "100ms", do = "power-off", node = ["desk", "amp", "wedge", "gm-*"], show = "1.toml", disk = "empty" })");
-  EXPECT_TRUE(played_unbroken(run, "amp", 8s, 15s));
+  EXPECT_TRUE(takes_its_route_unbroken(run, 8s, 9500ms, 15s));
   EXPECT_TRUE(run.holds({Promise::slew, Promise::align, Promise::time}));
   expect_locked_together(run, 15s);
 }

@@ -67,7 +67,8 @@ TEST_F(ShowRegister, AControllerWithAnotherShowsFileLeavesItsEmptyStoreForTheRig
     { at = "5s", for = "100ms", do = "power-off", node = "control" },
     { at = "8s", do = "add-route", node = "wedge", stream = "talkback" })");
   EXPECT_EQ(outcomes(run), std::vector{kAcknowledged});
-  EXPECT_TRUE(played_throughout(run, "amp"));
+  EXPECT_TRUE(run.holds({Promise::play, Promise::gaps}));
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
 }
 
 TEST_F(ShowRegister, BoxesWithNoFileDoNotVoteForAControllerThatHasTheWrongOne) {

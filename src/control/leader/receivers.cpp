@@ -6,7 +6,6 @@
 
 #include "control/codec.hpp"
 #include "control/table/edit.hpp"
-#include "control/table/missed_swaps.hpp"
 #include "control/table/settings.hpp"
 #include "control/table/step.hpp"
 
@@ -48,26 +47,6 @@ void name_sources(proto::Op& version, const Mirror& mirror, const Plant& plant) 
   for (const StreamKey key : streams) {
     const Plant::Stream* stream = is_foreign_key(key) ? nullptr : plant.find(key);
     if (stream) name_source(version, stream->source);
-  }
-}
-
-/// A rack that is starting cannot tell a stream that has yet to come from one that came and has stopped.
-void name_arrivals(proto::Ops& ops, const Mirror& mirror, const Mirrors& mirrors) {
-  constexpr int kMostAsked = 64;  // since a whole plant may be starting
-  if (!mirror.link().status() || mirror.link().status()->confirmed) return;
-  for (const proto::Op& op : ops.ops()) {
-    const Mailbox::Entry* entry = op.has_patch() ? mirror.mailbox().find(op.request(), op.digest()) : nullptr;
-    if (!entry || op.has_at()) continue;
-    const auto& others = entry->op.list().receivers();
-    for (const StreamKey stream : mirror.streams_of(op)) {
-      const auto has_it = [&](Uid other) {
-        return mirrors.contains(other) && has_proved(mirrors.at(other).table(), op.request(), stream);
-      };
-      if (std::none_of(others.begin(), others.begin() + std::min(others.size(), kMostAsked), has_it)) continue;
-      proto::Arrival& arrival = *ops.add_arrivals();
-      arrival.set_request(op.request());
-      arrival.set_stream(stream);
-    }
   }
 }
 
@@ -601,7 +580,6 @@ LocalTime Receivers::send(LocalTime now) {
       const Mailbox::Entry* next = mirror.next_to_clear();
       if (auto* ops = std::get_if<proto::Ops>(&message); ops && next && next->inherited && next->awaits_timer)
         ops->set_has_more(timer_.awaits_only_time());
-      if (auto* ops = std::get_if<proto::Ops>(&message)) name_arrivals(*ops, mirror, mirrors_);
       const std::size_t sent = sender_.send(receiver, message);
       // A long message is paced, and has only begun to leave.
       if (const auto* ops = std::get_if<proto::Ops>(&message); ops && sent > 0) timer_.note_sent(receiver, *ops, now);

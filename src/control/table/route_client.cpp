@@ -7,7 +7,6 @@
 #include "control/stored.hpp"
 #include "control/table/backup_edit.hpp"
 #include "control/table/edit.hpp"
-#include "control/table/missed_swaps.hpp"
 #include "control/table/settings.hpp"
 #include "control/table/step.hpp"
 #include "control/table/take_show.hpp"
@@ -62,6 +61,22 @@ std::vector<RequestKey> scheduled_cues(const Table& table) {
     if (cue->scheduled()) requests.push_back(cue->request());
   }
   return requests;
+}
+
+/// A rack that is starting cannot tell a stream that has yet to come from one that came and has stopped. So it keeps no
+/// old route under a swap that it has missed.
+void end_swaps_since(const Outputs& before, Table& table) {
+  const Outputs after = table.outputs();
+  Outputs outgoing = table.outgoing();
+  const auto is_same = [](const proto::Output& one, const proto::Output& other) {
+    return one.stream() == other.stream();
+  };
+  for (const auto [first, count] : route_spans(after)) {
+    const bool is_unchanged = first + count <= std::ssize(before) &&
+                              std::equal(&after[first], &after[first] + count, &before[first], is_same);
+    if (!is_unchanged) std::fill_n(outgoing.begin() + first, count, proto::Output{});
+  }
+  table.put_pages(Kind::kOutgoing, outgoing);
 }
 
 }  // namespace
@@ -164,7 +179,6 @@ void RouteClient::hear(proto::Ops&& ops) {
   inbox_.released = std::max(inbox_.released, ops.released());
   inbox_.is_new = true;
   inbox_.has_more = ops.has_more();
-  inbox_.arrivals = ops.arrivals();
   inbox_.ops.clear();
   for (proto::Op& op : *ops.mutable_ops()) {
     if (!is_valid(op)) {
@@ -197,6 +211,7 @@ void RouteClient::note_new_table(TableCause cause) {
   driver_.note_change();
   unsaved_receipts_.clear();
   must_follow_ = must_name_ = true;
+  if (lacks_table_) patience_ends_.reset();  // the mailbox follows the mirror
 }
 
 /// Follows every change of the table's rows.
@@ -290,11 +305,9 @@ void RouteClient::take(proto::Op op, LocalTime now, std::optional<media::SampleT
   if (switcher_.last().serial == 0 && std::exchange(must_name_, false)) name_streams(table_);
   wait_.before_change(table_);
   driver_.before_change(table_, op);
-  if (switcher_.held().serial == 0) end_overtaken_swaps(table_, op);
+  const Outputs before = switcher_.held().serial == 0 || lacks_table_ ? table_.outputs() : Outputs{};
   step(table_, op);
-  for (const proto::Arrival& arrival : inbox_.arrivals) {
-    if (switcher_.held().serial == 0 && arrival.request() == op.request()) end_swaps(table_, arrival);
-  }
+  if (!before.empty()) end_swaps_since(before, table_);
 
   TableChange change{op.has_show() ? TableCause::took_show : op.has_close() ? TableCause::other : TableCause::took};
   const proto::Receipt* receipt = table_.receipt(op.request(), op.digest());
@@ -342,20 +355,9 @@ void RouteClient::renumber(Duration by) {
 }
 
 void RouteClient::note_failovers(const std::vector<media::Route>& routes) {
-  failovers_.insert(failovers_.end(), routes.begin(), routes.end());
-  for (const media::Route& route : routes) {
-    if (is_blank(table_)) unsaved_failovers_[*file_failovers_.insert(failover_key(route)).first] = wrap_stored({});
-  }
   must_follow_ = stirred_ = true;
-  keep_failovers();
-}
-
-/// Those of the file's routes are kept for the real table too.
-void RouteClient::keep_failovers() {
-  if (failovers_.empty()) return;
-  if (is_blank(table_)) return fail_over(file_table_, failovers_);
-  fail_over(table_, std::exchange(failovers_, {}));
-  for (const std::string& key : std::exchange(file_failovers_, {})) unsaved_failovers_[key] = std::nullopt;
+  if (is_blank(table_)) return;
+  fail_over(table_, routes);
   note_change();
 }
 
@@ -404,12 +406,11 @@ LocalTime RouteClient::follow_table(LocalTime now, std::optional<media::SampleTi
 
   if (sample) fire_cues_until(*sample);
   if (!std::exchange(must_follow_, false)) return LocalTime::never();
-  keep_failovers();
   // A new leader does not call a device that has left the show, so that device falls silent by its settings alone.
   const Table& played = is_blank(table_) || !has_outputs_ ? file_table_ : table_;
   if (&played == &file_table_ || std::exchange(must_name_, false)) name_streams(played);
-  if (std::exchange(follows_file_, &played == &file_table_) && !follows_file_) driver_.forget_levels();
-  playout_.set_lacks_table(follows_file_);
+  if (std::exchange(lacks_table_, &played == &file_table_) && !lacks_table_) driver_.forget_levels();
+  playout_.set_lacks_table(lacks_table_);
   switcher_.follow(played);
   must_prove_ = true;
   return LocalTime::never();
@@ -417,7 +418,7 @@ LocalTime RouteClient::follow_table(LocalTime now, std::optional<media::SampleTi
 
 LocalTime RouteClient::drive_outputs(LocalTime now) {
   if (switcher_.revision() == 0) return LocalTime::never();
-  const LocalTime next = driver_.run(is_blank(table_) ? file_table_ : table_, switcher_, now);
+  const LocalTime next = driver_.run(lacks_table_ || is_blank(table_) ? file_table_ : table_, switcher_, now);
   must_prove_ |= driver_.take_news();
   if (auto held = driver_.take_held_mutes()) {
     status().held_mutes = std::move(*held);
@@ -501,9 +502,6 @@ void RouteClient::on_opened(const Contents& contents) {
     note_new_table(TableCause::loaded);
   }
   health_.load(contents);
-  for (const media::Route& route : file_table_.routes(file_table_.outputs())) {
-    if (is_blank(table_) && route.backup && contents.contains(failover_key(route))) note_failovers({route});
-  }
   disk_ = Disk::open;
   status().disk_trouble.clear();
   health_.hurry();
@@ -555,9 +553,9 @@ LocalTime RouteClient::save(LocalTime now) {
     attachment_.publish();
   }
   if (disk_ != Disk::open || is_saving_) return LocalTime::never();
-  if (table_.is_saved() && unsaved_failovers_.empty() && now < health_.save_due()) return health_.save_due();
+  if (table_.is_saved() && now < health_.save_due()) return health_.save_due();
   if (now < save_after_) return *save_after_;
-  Transaction transaction = std::exchange(unsaved_failovers_, {});
+  Transaction transaction;
   table_.begin_save(transaction, kTablePrefix);
   if (const auto loser = attachment_.take_set_aside()) transaction[kSetAsideKey] = to_stored(*loser);
   health_.begin_save(transaction, now);

@@ -19,7 +19,7 @@ struct RouteClientSettings {
   Uid node = 0;
   std::vector<Uid> controllers;
   std::uint16_t outputs = 0;
-  std::vector<FileRoute> file_routes;  ///< played, and never saved, while the table is blank
+  std::vector<FileRoute> file_routes;  ///< their silence is reported while the table is blank
   ShowId show{};
   ShowVersion saved_show = 0;
 };
@@ -105,7 +105,6 @@ class RouteClient {
   void take(proto::Op op, LocalTime now, std::optional<media::SampleTime> sample);
   void fire_cues_until(media::SampleTime sample);
   void tell_folded(const std::vector<RequestKey>& cues) const;
-  void keep_failovers();
   LocalTime follow_table(LocalTime now, std::optional<media::SampleTime> sample);
   LocalTime drive_outputs(LocalTime now);
   void note_switches(LocalTime now, std::optional<media::SampleTime> sample);
@@ -135,7 +134,6 @@ class RouteClient {
     std::optional<std::uint64_t> sequence{};
     std::deque<proto::Op> ops{};
     bool has_more = false;  ///< see proto::Ops
-    google::protobuf::RepeatedPtrField<proto::Arrival> arrivals{};
     std::map<RequestKey, LocalTime> tones_heard{};
     std::uint64_t released = 0;
     std::uint64_t heard_on_both = 0;
@@ -145,12 +143,9 @@ class RouteClient {
   LocalTime held_told_at_;
 
   Table file_table_;
-  std::vector<media::Route> failovers_;   ///< that the table does not have yet
-  std::set<std::string> file_failovers_;  ///< the keys under which the disk has those, while the table is blank
-  Transaction unsaved_failovers_;
   bool has_outputs_ = false;
-  bool follows_file_ = false;
-  bool must_follow_ = true;  ///< the switcher has yet to be told of a change
+  bool lacks_table_ = false;  ///< so the routes that the switcher follows are silent
+  bool must_follow_ = true;   ///< the switcher has yet to be told of a change
   bool must_prove_ = false;
   bool must_name_ = true;  ///< the observer has yet to be told of the table's streams
   bool is_table_confirmed_ = false;
