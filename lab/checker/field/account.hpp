@@ -79,9 +79,9 @@ struct Account {
   evidence::SegmentHeader header;  ///< the latest
   std::vector<TrueTime> boots;
   Spans covered;
-  Spans stopped;                     ///< from a clean stop until the next start
-  std::vector<Violation> holes;      ///< what is missing from the evidence
-  std::optional<TrueTime> open_end;  ///< the evidence ends here, and the node did not stop cleanly
+  Spans stopped;                 ///< from a clean stop until the next start
+  std::vector<Violation> holes;  ///< what is missing from the evidence
+  bool has_open_end = false;     ///< its last start has no clean stop
 
   std::vector<RouteAccount> routes;
   std::map<StreamId, Spans> captured;

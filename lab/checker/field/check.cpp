@@ -18,9 +18,6 @@ namespace fs = std::filesystem;
 
 constexpr Duration kUtcOffset = 1s * wire::ptp::TimeProperties{}.utc_offset;
 
-/// Folders are copied one after another, so the evidence of nodes that still run need not end together.
-constexpr Duration kCopyingTakes = 60s;
-
 struct Segment {
   evidence::SegmentHeader header;
   evidence::SegmentFiles files;
@@ -73,12 +70,12 @@ void read_boot(std::span<const Segment> segments, bool is_last, Accounts& accoun
   reader->end_stretch();
   if (reader->has_ended()) {
     account->stopped += between(reader->now(), TrueTime::never());
-  } else if (is_last) {
-    account->open_end = reader->now();
-  } else {
-    account->holes.push_back(
-        {reader->now(), account->name(), "it ends without a clean stop, as after a kill or a power cut"});
+    return;
   }
+  account->has_open_end |= is_last;
+  account->holes.push_back({reader->now(), account->name(),
+                            is_last ? "it ends without a clean stop: the node was killed, lost its power, or still runs"
+                                    : "it ends without a clean stop, as after a kill or a power cut"});
 }
 
 void read_node(std::vector<Segment> segments, Accounts& accounts) {
@@ -90,6 +87,13 @@ void read_node(std::vector<Segment> segments, Accounts& accounts) {
     const bool is_copy = std::ranges::count(known, segment.files.number, [](auto& it) { return it.files.number; }) > 0;
     if (!is_copy) known.push_back(std::move(segment));
   }
+  const auto start_of_boot = [&](std::uint64_t boot) { return by_boot[boot].front().header.booted_calendar; };
+  for (auto& [boot, own] : by_boot) std::ranges::sort(own, {}, [](const Segment& it) { return it.files.number; });
+  // One folder numbers its starts in order, even if its machine's calendar was set back. Only time can order the rest.
+  const auto is_beside_first = [&](std::uint64_t boot) {
+    return by_boot[boot].front().files.header.parent_path() == by_boot[boots[0]].front().files.header.parent_path();
+  };
+  if (!std::ranges::all_of(boots, is_beside_first)) std::ranges::stable_sort(boots, {}, start_of_boot);
   const evidence::SegmentHeader& latest = by_boot[boots.back()].back().header;
   Account& account = accounts[latest.node.uid];
   account.header = latest;
@@ -99,10 +103,8 @@ void read_node(std::vector<Segment> segments, Accounts& accounts) {
                              "its earlier starts were rotated away, or were in another show"});
   }
   for (const std::uint64_t boot : boots) {
-    std::vector<Segment>& own = by_boot[boot];
-    std::ranges::sort(own, {}, [](const Segment& it) { return it.files.number; });
-    account.stopped -= between(TrueTime{own.front().header.booted_calendar.ns}, TrueTime::never());
-    read_boot(own, boot == boots.back(), accounts);
+    account.stopped -= between(TrueTime{start_of_boot(boot).ns}, TrueTime::never());
+    read_boot(by_boot[boot], boot == boots.back(), accounts);
   }
 }
 
@@ -131,8 +133,6 @@ bool note_missing_nodes(std::span<const Account> accounts, Span whole, Finding& 
       if (node.role != show::Role::network_switch && node.role != show::Role::wall_socket) expected[node.uid] = node;
     }
     for (const Violation& hole : account.holes) missing.add(hole);
-    if (account.open_end && *account.open_end + kCopyingTakes < end_of(whole))
-      missing.add({*account.open_end, account.name(), "it ends without a clean stop, long before the others"});
   }
   if (expected.empty())
     missing.add(
@@ -174,7 +174,7 @@ Report begin_report(std::span<const Account> accounts, const evidence::SegmentHe
   for (const Account& account : accounts) {
     report.manifest.show.nodes.push_back({.name = account.name(), .role = account.role()});
     if (account.role() == show::Role::device) report.manifest.show.latency = account.header.latency;
-    if (account.open_end) report.field->still_running.push_back(account.name());
+    if (account.has_open_end) report.field->still_running.push_back(account.name());
   }
   return report;
 }
@@ -242,6 +242,7 @@ Result<Report> check(const std::vector<fs::path>& evidence_folders) {
       continue;
     }
     for (const evidence::SegmentStream& stream : segment.header.streams) stream_names[stream.key] = stream.name;
+    for (const auto& [key, name] : segment.header.stream_names) stream_names[key] = name;
     by_node[segment.header.node.uid].push_back(std::move(segment));
   }
   Report report = judge(read_nodes(by_node), latest, stream_names, unreadable);
