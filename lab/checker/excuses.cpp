@@ -52,7 +52,8 @@ Spans Delivery::stamped_in(const Spans& times, Duration in_flight) const {
 void Excuses::hear(const ReportedStatus& testimony) {
   if (const auto* harmed = testimony.as<evidence::Harmed>(); harmed && harmed->harm != evidence::Harm::overflowed) {
     harmed_[{testimony.node, harmed->port, harmed->stream}].emplace_back(testimony.at, *harmed);
-  } else if (const auto* captured = testimony.as<evidence::Captured>()) {
+  } else if (const auto* captured = testimony.as<evidence::Captured>();
+             captured && !media::is_foreign(captured->stream)) {
     captured_[captured->stream].emplace_back(testimony.at, *captured);
   }
 }

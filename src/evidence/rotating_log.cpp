@@ -41,6 +41,12 @@ Result<> RotatingLog::append(std::span<const Record> batch) {
   return outcome;
 }
 
+void RotatingLog::name_streams(const StreamNames& names) {
+  bool is_news = false;
+  for (const auto& [key, name] : names) is_news |= std::exchange(header_.stream_names[key], name) != name;
+  if (is_news && sink_ && !save(header_, files_.header)) sink_.reset();
+}
+
 void RotatingLog::sync() {
   if (sink_) sink_->sync();
 }

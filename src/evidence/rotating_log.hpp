@@ -19,6 +19,9 @@ class RotatingLog {
   /// Writes and seals the records, so that they outlive a kill. After an error the next batch begins a new segment.
   Result<> append(std::span<const Record> batch);
 
+  /// For streams that the header's list lacks. The present segment gets the names too.
+  void name_streams(const StreamNames& names);
+
   /// Waits until all that was appended would outlive a power cut.
   void sync();
 

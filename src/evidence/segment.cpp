@@ -13,22 +13,28 @@ namespace corvane::evidence {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentNode, name, role, uid, clock)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentStream, name, key, format)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentHeader, show_name, show_uid, latency, stock_election, node, nodes, streams,
-                                   boot_id, booted, booted_calendar, previous_end, carried)
+                                   stream_names, boot_id, booted, booted_calendar, previous_end, carried)
 
 StreamId key_of(const media::Stream& stream) {
   return media::is_foreign(stream.id) ? stream.id : media::ssrc_of(stream) | media::kForeignBit;
 }
 
 Result<> save(const SegmentHeader& header, const std::filesystem::path& file) {
-  std::ofstream out(file);
+  const std::filesystem::path draft = file.string() + ".new";
+  std::ofstream out(draft);
   out << nlohmann::json(header).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) << std::endl;
-  if (!out) return fail("cannot write {}", file.string());
-  return {};
+  std::error_code error;
+  if (out) std::filesystem::rename(draft, file, error);
+  if (out && !error) return {};
+  std::filesystem::remove(draft, error);
+  return fail("cannot write {}", file.string());
 }
 
 Result<SegmentHeader> load_segment_header(const std::filesystem::path& file) {
   try {
-    const auto header = nlohmann::json::parse(std::ifstream(file)).get<SegmentHeader>();
+    nlohmann::json fields = nlohmann::json::parse(std::ifstream(file));
+    fields.emplace("stream_names", nlohmann::json::array());
+    const auto header = fields.get<SegmentHeader>();
     const auto is_sound = [](const SegmentStream& it) {
       return control::makes_sense(media::Stream{.format = it.format});
     };

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -26,6 +27,9 @@ struct SegmentStream {
   media::Format format;
 };
 
+/// By key.
+using StreamNames = std::map<StreamId, std::string>;
+
 /// Records are dated by the machine's CLOCK_MONOTONIC_RAW, and number nodes and streams by their places in these lists.
 struct SegmentHeader {
   std::string show_name;
@@ -35,6 +39,7 @@ struct SegmentHeader {
   SegmentNode node;
   std::vector<SegmentNode> nodes;  ///< of the node's show file. Empty if it has none
   std::vector<SegmentStream> streams;
+  StreamNames stream_names;  ///< of streams that are not in that list
 
   std::uint64_t boot_id = 0;  ///< new each time that the node starts
   TrueTime booted;
@@ -47,6 +52,7 @@ struct SegmentHeader {
 /// A number for a stream that all nodes agree on, whichever version of the show each started with.
 StreamId key_of(const media::Stream& stream);
 
+/// Replaces `file` whole.
 Result<> save(const SegmentHeader& header, const std::filesystem::path& file);
 Result<SegmentHeader> load_segment_header(const std::filesystem::path& file);
 

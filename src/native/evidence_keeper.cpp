@@ -45,6 +45,11 @@ void EvidenceKeeper::write(const evidence::Record& record) {
   if (now_ >= hand_over_due_ || is_urgent(record.fact)) hand_over();
 }
 
+void EvidenceKeeper::name_stream(StreamId key, std::string_view name) {
+  const std::scoped_lock lock(mutex_);
+  names_[key] = name;
+}
+
 void EvidenceKeeper::hand_over() {
   hand_over_due_ = now_ + kHandOverInterval;
   condenser_.flush_runs();
@@ -68,10 +73,13 @@ void EvidenceKeeper::write_until(const std::stop_token& stop) {
     std::this_thread::sleep_for(kWriterInterval);
     last = stop.stop_requested();
     std::vector<evidence::Record> records;
+    evidence::StreamNames names;
     {
       const std::scoped_lock lock(mutex_);
       records.swap(waiting_);
+      names.swap(names_);
     }
+    log_.name_streams(names);
     if (records.empty()) continue;
     const Result<> written = log_.append(records);
     if (!written && !failing) spdlog::warn("evidence is being lost: {}", written.error().message);

@@ -25,6 +25,9 @@ class EvidenceKeeper final : public evidence::Sink {
   /// It never waits for the disk. It allocates and locks, so it is not for the media thread.
   void write(const evidence::Record& record) override;
 
+  /// From any thread but the media's.
+  void name_stream(StreamId key, std::string_view name);
+
  private:
   class Batch final : public evidence::Sink {
    public:
@@ -45,6 +48,7 @@ class EvidenceKeeper final : public evidence::Sink {
 
   std::mutex mutex_;
   std::vector<evidence::Record> waiting_;  ///< for the disk, under `mutex_`
+  evidence::StreamNames names_;            ///< likewise
 
   evidence::RotatingLog log_;
   std::jthread writer_;

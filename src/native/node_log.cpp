@@ -5,6 +5,7 @@
 #include "base/overloaded.hpp"
 #include "evidence/clock_number.hpp"
 #include "evidence/forms.hpp"
+#include "native/evidence_keeper.hpp"
 #include "native/host_clock.hpp"
 #include "native/log_time.hpp"
 #include "show/latency.hpp"
@@ -121,6 +122,10 @@ std::size_t NodeLog::Input::pass_on(evidence::Sink& sink) {
 
 void NodeLog::name_stream(StreamId number, bool is_foreign, std::string_view name) {
   if (name.empty()) return;
+  for (const auto& sink : sinks_) {
+    auto* keeper = dynamic_cast<EvidenceKeeper*>(sink.get());
+    if (keeper && number >= show_.streams.size()) keeper->name_stream(number, name);
+  }
   const std::scoped_lock lock(names_mutex_);
   names_[number] = is_foreign ? fmt::format("a foreign stream ({})", name) : std::string(name);
 }

@@ -76,7 +76,7 @@ bool Converters::capture(const media::Stream& sent, media::PacketNumber packet, 
   } else {
     std::ranges::fill(content, 0);
   }
-  if (!media::is_foreign(stream)) evidence_.write({now.at, evidence::Captured{stream, packet}});
+  evidence_.write({now.at, evidence::Captured{stream, packet}});
   return true;
 }
 

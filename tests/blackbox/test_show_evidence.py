@@ -293,6 +293,46 @@ def test_missing_evidence_is_said_and_leaves_nothing_held_and_nothing_broken(cop
     assert set(run.report["promises"].values()) == {"untested"}
 
 
+@shares_a_night
+@pytest.mark.parametrize("folders", [("life-4", "life-10"), ("life-10", "life-4")])
+def test_a_nodes_starts_are_ordered_by_time_whatever_their_folders_are_called(copy, folders):
+    for number, folder in enumerate(folders, 1):
+        (copy / folder).mkdir()
+        for file in (copy / "amp-1").glob(f"{number:08}.*"):
+            file.rename(copy / folder / file.name)
+    whole = check(copy)
+    assert whole.report["evidence_complete"] and whole.report["promises"]["keep"] == "held", whole.stdout
+    (killed := copy / folders[0] / "00000001.txt.gz").write_bytes(killed.read_bytes()[:-999])
+    run = check(copy)
+    assert run.report["promises"]["gaps"] == "untested" and run.report["no_clean_stop"] == [], run.stdout
+
+
+@shares_a_night
+def test_a_kill_with_no_restart_leaves_nothing_held(copy):
+    file = copy / "amp-2" / "00000001.txt.gz"
+    write_records(file, [each for each in read_records(file) if each[1] != "end"])
+    run = check(copy)
+    assert run.code == 0 and "amp-2: it ends without a clean stop" in run.stdout, run.stdout
+    assert set(run.report["promises"].values()) == {"untested"}
+
+
+@at_paces("deadlines")
+def test_a_stream_that_is_added_live_has_its_name_and_its_senders_evidence(hall):
+    venue = Venue(hall)
+    venue.await_quiet()
+    venue.show.write_text(venue.show.read_text().replace('from = "box" }', 'from = "box" }, { name = "guest-mix", from = "amp-2" }'))
+    assert venue.ask("show", "apply", venue.show, "--wait", hall.pace.limit(30)).returncode == 0
+    patch(venue, "add", "guest-mix", "amp-1:3")
+    for master, seconds in (("nomaster", 0.4), ("master {}", 4)):
+        hall.ip(*(f"link set dev amp-2-{leg} {master.format(leg)}" for leg in ("red", "blue")))
+        hall.pace.sleep(seconds)
+    for node in venue.nodes.values():
+        node.interrupt()
+    run = check(hall.folder)
+    assert run.code == 0 and run.report["gaps_sent"] + run.report["gaps_not_sent"] == run.report["gaps_true"] > 0, run.stdout
+    assert "guest-mix" in (hall.folder / "report.html").read_text()
+
+
 @at_paces("deadlines")
 def test_evidence_outlives_kills_and_what_is_left_after_rotation_is_judged_by_itself(hall):
     venue = Venue(hall, SHOW, "--evidence-mib", 0.125)
