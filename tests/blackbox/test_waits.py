@@ -32,7 +32,7 @@ def test_the_wait_for_a_table_is_a_gap_up_to_the_routes_first_packet(late_table,
     late_table.assert_holds("play", "gaps")
     evidence = Forgery(late_table, tmp_path)
     [(*_, first, packets, _)] = waits(evidence)
-    assert 500 <= packets < 520 and late_table.report["gaps_true"] == late_table.report["gaps_reported"] == packets
+    assert 1000 <= packets < 1020 and late_table.report["gaps_true"] == late_table.report["gaps_reported"] == packets
     assert (first + packets) * 48 == min(each[9] for each in evidence.find("amp", "played", 4))
 
 

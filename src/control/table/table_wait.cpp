@@ -13,7 +13,7 @@ void TableWait::before_change(const Table& table) {
   if (stage_ != Stage::waiting || late_by_ < 0ns || !table.has_rows(Table::Kind::kShow)) return;
   const Outputs outputs = table.outputs();
   for (const media::Route& route : table.routes(outputs)) {
-    if (has_waited(route)) earlier_routes_[route.output] = {route, late_by_};
+    if (has_waited(route)) earlier_routes_[route.output] = {route, late_by_ + kStartUp};
   }
   if (was_routed_) return;
   was_routed_.emplace();
@@ -44,6 +44,7 @@ void TableWait::run(const Switcher& switcher, const std::optional<Timeline>& clo
     return;
   }
   const media::SampleTime owed_from = whole_millisecond_after(clock->show_time(*owed_from_));
+  const media::SampleTime began = owed_from - media::samples_in(kStartUp);
   if (std::exchange(stage_, Stage::patched) == Stage::waiting) {
     patched_from_ = switcher.last().from;
     for (const media::Route& route : switcher.patched()) {
@@ -57,12 +58,12 @@ void TableWait::run(const Switcher& switcher, const std::optional<Timeline>& clo
   stage_ = Stage::over;
   if (switcher.held().serial == 1) patched_from_ = switcher.held().from;
   for (const media::Route& route : std::exchange(routes_, {})) {
-    if (patched_from_ > owed_from) playout_.report_wait(route, {owed_from, patched_from_});
+    if (patched_from_ > owed_from) playout_.report_wait(route, {began, patched_from_});
     earlier_routes_.erase(earlier_routes_.lower_bound(route.output),
                           earlier_routes_.lower_bound(static_cast<media::OutputId>(route.output + route.channels)));
   }
   for (const auto& [output, lost] : std::exchange(earlier_routes_, {}))
-    playout_.report_wait(lost.first, {owed_from, std::min(owed_from + media::samples_in(lost.second), patched_from_)});
+    playout_.report_wait(lost.first, {began, std::min(began + media::samples_in(lost.second), patched_from_)});
 }
 
 }  // namespace corvane::control

@@ -13,7 +13,7 @@ namespace corvane::control {
 /// or of the one that it loses before that has played.
 class TableWait {
  public:
-  /// A device owes its routes once it has had show time for this long.
+  /// A device owes its routes once it has had show time for this long. If they come later, the whole wait is a gap.
   static constexpr Duration kStartUp = 500ms;
 
   explicit TableWait(Playout& playout) : playout_(playout) {}
@@ -43,7 +43,7 @@ class TableWait {
   std::vector<media::Route> routes_;             ///< of the first patch, that have waited
   media::SampleTime patched_from_;
 
-  /// Each output's last route before a change, and for how long that had been owed.
+  /// Each output's last route before a change, and for how long the device had had show time.
   std::map<media::OutputId, std::pair<media::Route, Duration>> earlier_routes_;
 };
 
