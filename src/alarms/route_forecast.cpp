@@ -148,8 +148,24 @@ class RouteForecaster {
     std::vector<Way> ways;
     add_ways(premise_, trace, traffic_of(listed.route.stream), ways);
     const bool other_is_worse = listed.unselected_lacks_input && best(ways, &Way::now) != Delivery::none;
-    if (listed.route.backup && !other_is_worse)
-      add_ways(premise_, trace_of_unselected(premise_, trace, listed), wire::Traffic::audio, ways);
+    if (!listed.route.backup) return findings_by(trace, ways);
+    std::vector<Way> with_other = ways;
+    add_ways(premise_, trace_of_unselected(premise_, trace, listed), wire::Traffic::audio, with_other);
+    if (!other_is_worse) return findings_by(trace, with_other);
+    // The receiver does not say which of the route's inputs the other source lacks.
+    std::vector<Finding> found = findings_by(trace, ways);
+    if (listed.route.channels > 1 && is_silent(found) && !is_silent(findings_by(trace, with_other)))
+      return {
+          {RouteOutcome::uncertain, "its other source lacks at least one of its inputs, and would play only the rest"}};
+    return found;
+  }
+
+ private:
+  static bool is_silent(const std::vector<Finding>& found) {
+    return std::ranges::count(found, RouteOutcome::silent, &Finding::outcome) > 0;
+  }
+
+  std::vector<Finding> findings_by(const Trace& trace, std::span<const Way> ways) const {
     if (best(ways, &Way::now) == Delivery::none) return {};
     const bool is_harmed = std::ranges::any_of(ways, [](const Way& way) { return way.then < way.now; });
     const bool mutes = premise_.show.nodes[trace.receiver].mute_when_unlocked;
@@ -170,7 +186,6 @@ class RouteForecaster {
     return is_harmed ? findings_on(premise_, trace, ways) : std::vector<Finding>{};
   }
 
- private:
   const Premise& premise_;
   std::vector<std::optional<ClockOutcome>> clocks_;
   bool harms_foreign_;

@@ -5,7 +5,6 @@ from guests import API
 from model_card import plug_in
 from namespaces import open_hall
 from product import CORVANE, as_file
-from test_successor_clients import is_open, should
 
 SHOW = """
 latency = "2s"
@@ -46,7 +45,6 @@ def test_a_backup_with_no_input_is_not_counted_on(tmp_path, monkeypatch, channel
     await_forecast(tmp_path, monkeypatch, SHOW % channel, forecast)
 
 
-@is_open
-def test_the_half_of_a_route_whose_backup_has_an_input_plays_on(tmp_path, monkeypatch):
-    said = await_forecast(tmp_path, monkeypatch, SHOW.replace("channels = 1", "channels = 2") % 1, "the sender stops")
-    should("plays on from its other source" in said, said)
+def test_a_route_whose_backup_has_half_its_inputs_is_uncertain(tmp_path, monkeypatch):
+    said = await_forecast(tmp_path, monkeypatch, SHOW.replace("channels = 1", "channels = 2") % 1, "would play only the rest")
+    assert said.startswith("1 route might go silent."), said
