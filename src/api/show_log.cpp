@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "alarms/unfinished_gaps.hpp"
 #include "api/service.hpp"
 #include "api/time_of_day.hpp"
 #include "api/views.hpp"
@@ -77,6 +78,14 @@ void end_unseen_alarms(Service& service, const std::shared_ptr<const ShowLog>& l
   for (Json& entry : ended) {
     entry["kind"] = "cleared";
     entry.erase("time");
+    service.add_to_show_log(entry);
+  }
+}
+
+void log_unknown_ends(Service& service, const alarms::UnfinishedGaps::Found& found) {
+  for (const control::DeviceIncident& last : found) {
+    Json entry = view_of(service.show, last);
+    entry["kind"] = "gap-end-unknown";
     service.add_to_show_log(entry);
   }
 }
@@ -174,7 +183,15 @@ void serve_show_log(Service& service, ShowLog opened) {
   const auto write = [&service](const auto& news) {
     if (const Json details = entry_of(service, news); !details.is_null()) service.add_to_show_log(details);
   };
-  service.hatch.subscribe(write);
+  const auto unfinished = std::make_shared<alarms::UnfinishedGaps>();
+  service.hatch.subscribe([&service, unfinished, write](const control::Event& event) {
+    if (const auto* news = std::get_if<control::DeviceIncident>(&event))
+      log_unknown_ends(service, unfinished->hear(*news, StatusPoller::now()));
+    write(event);
+  });
+  service.lookout.on_survey = [&service, unfinished](const alarms::Survey& survey) {
+    log_unknown_ends(service, unfinished->observe(survey, service.show.nodes.size(), StatusPoller::now()));
+  };
   service.lookout.subscribe(write);
   service.lookout.subscribe([&service, log, has_begun = false](const alarms::Change&) mutable {
     if (!std::exchange(has_begun, true)) end_unseen_alarms(service, log, 0s);

@@ -88,6 +88,7 @@ void StatusPoller::take(alarms::Survey survey) {
   if (complete_survey) complete_survey(survey_);
   // Held still, so that the time at which an alarm began does not flicker between two seconds.
   if (survey_.time && (!origin_ || abs(*survey_.time - at - *origin_) > 500ms)) origin_ = *survey_.time - at;
+  if (on_survey) on_survey(survey_);
   patch_digest_ = digest_of(survey_.devices);
   const std::optional<NodeId> grandmaster = monitor_.assessment().grandmaster;
   const std::vector<alarms::Change> changes = monitor_.observe(survey_, at);

@@ -20,6 +20,7 @@ class StatusPoller {
 
   /// Before the server starts. Adds to each survey what only the web service knows.
   std::function<void(alarms::Survey&)> complete_survey;
+  std::function<void(const alarms::Survey&)> on_survey;
 
   /// The show has changed, and none of its lists has become shorter.
   void follow_show(NodeId home);
