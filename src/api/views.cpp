@@ -55,7 +55,11 @@ Json view_of(const control::Reply& reply) {
             {"at", reply.at ? json_of(media::time_of(*reply.at)) : Json()},
             {"at_sample", sample_of(reply.at)},
             {"receivers", Json::array()}};
-  for (const control::Progress& progress : reply.receivers) view["receivers"].push_back(view_of(progress));
+  for (const control::Progress& progress : reply.receivers) {
+    Json& part = view["receivers"].emplace_back(view_of(progress));
+    // A box does not say whether a version of the show reached it in time.
+    if (reply.receivers.front().receiver == control::Progress::kTheShow && !progress.late) part.erase("late");
+  }
   if (reply.ticket != 0) view["ticket"] = std::to_string(reply.ticket);
   if (reply.outcome == control::Outcome::refused) view["refusal"] = kRefusals[static_cast<int>(reply.refusal)];
   if (!reply.losses.empty()) view["removals"] = view_of(reply.losses);
