@@ -14,6 +14,7 @@ import { forOperators, Live, useLive } from "./live";
 import { Banner } from "./parts/banner";
 import { Login } from "./parts/login";
 import { Caller } from "./types";
+import { Unfinished } from "./unfinished";
 import { Alarms } from "./views/alarms";
 import { Clocks } from "./views/clocks";
 import { Devices } from "./views/devices";
@@ -104,6 +105,7 @@ function Console({ caller, onLeave }: { caller: Caller; onLeave: () => void }) {
         )}
       </header>
       <Banner health={health} staleMs={staleMs} />
+      <Unfinished />
       <main class={`${view} ${stale ? "stale" : ""}`}>{content}</main>
     </>
   );

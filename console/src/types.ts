@@ -122,6 +122,7 @@ export interface Telemetry {
   clocks: Record<string, Clock | undefined>;
   loads: [down: number | null, up: number | null][];
   ailing: { receiver: string; output: number; severity: "unprotected" | "failing"; network: Network | null }[];
+  muted: Record<string, [output: number, channels: number][] | undefined>;
   cleared: Alarm[];
   elections: { time: string | null; from: string | null; to: string }[];
 }
@@ -171,7 +172,7 @@ export interface Counters {
 
 export interface DeviceDetail {
   device: { routes: Route[] };
-  gaps: { length_ms: number; incident: { time: string | null; output: number; stream: string; cause: string } }[];
+  gaps: { length_ms: number; channels?: number; incident: { time: string | null; output: number; stream: string; cause: string } }[];
 }
 
 export interface Picture {

@@ -36,6 +36,13 @@ bool is_called(const std::string& part, const show::Show& show, const control::L
                              [&](const std::string& text) { return show::mentions(text, part); });
 }
 
+bool has_source(const std::string& stream, const control::ListedDevice& device, int index) {
+  return std::ranges::any_of(device.routes, [&](const control::ListedRoute& it) {
+    return it.route.output <= index && index < it.route.output + it.route.channels &&
+           (it.stream == stream || it.backup == stream);
+  });
+}
+
 Json view_of(const show::Show& show, const control::ListedDevice& device, int index) {
   const show::Node& node = show.nodes[device.node];
   const control::ListedOutput& output = device.outputs[index];
@@ -77,11 +84,17 @@ void get_outputs(Service& service, const Call& call) {
     std::uint64_t total = 0;
     bool exists = false;
     const std::string sought = show::folded(call.text("find"));
+    const std::string stream = call.text("stream");
+    const std::string zone = call.text("zone");
+    const bool only_muted = call.text("muted") == "true";
     for (const control::ListedDevice& device : devices) {
       if (!matches(pattern, device.name)) continue;
       for (int index = first; index < end && index < std::ssize(device.outputs); ++index) {
         exists = true;
         if (!sought.empty() && !is_called(sought, service.show, device, index)) continue;
+        if (!stream.empty() && !has_source(stream, device, index)) continue;
+        if (!zone.empty() && service.show.nodes[device.node].zone != zone) continue;
+        if (only_muted && device.outputs[index].settings[Setting::mute] == 0) continue;
         if (++total <= limit) views.push_back(view_of(service.show, device, index));
       }
     }

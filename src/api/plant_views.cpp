@@ -60,6 +60,22 @@ Json ailing_routes(const show::Show& show, const alarms::Monitor& monitor) {
   return routes;
 }
 
+/// By receiver, each run of muted outputs as its first and its length.
+Json muted_outputs(const alarms::Survey& survey) {
+  Json muted = Json::object();
+  for (const control::ListedDevice& device : survey.devices) {
+    Json runs = Json::array();
+    const auto is_muted = [](const control::ListedOutput& it) { return it.settings[control::Setting::mute] != 0; };
+    const auto end = device.outputs.end();
+    for (auto each = device.outputs.begin(); (each = std::find_if(each, end, is_muted)) != end;) {
+      const auto first = std::exchange(each, std::find_if_not(each, end, is_muted));
+      runs.push_back(Json::array({first - device.outputs.begin() + 1, each - first}));
+    }
+    if (!runs.empty()) muted[device.name] = std::move(runs);
+  }
+  return muted;
+}
+
 }  // namespace
 
 Json view_of_topology(const show::Show& show) {
@@ -148,6 +164,7 @@ Json view_of_telemetry(const show::Show& show, const StatusPoller& lookout) {
           {"clocks", std::move(clocks)},
           {"loads", std::move(loads)},
           {"ailing", ailing_routes(show, lookout.monitor())},
+          {"muted", muted_outputs(lookout.survey())},
           {"cleared", std::move(cleared)},
           {"elections", std::move(elections)}};
 }

@@ -48,6 +48,11 @@ export function Banner({ health, staleMs }: { health?: Health; staleMs: number |
       <p>
         {why} {leader && /^https?:/.test(leader) && <a href={leader}>Go to the leader</a>}
       </p>
+      {!!fresh?.muted_outputs && (
+        <a class="mutes" href="#outputs/:muted">
+          {counted(fresh.muted_outputs, "output")} muted
+        </a>
+      )}
       {warnings.length > 0 && (
         <a class="warnings" href="#alarms">
           <Icon tone="warning" />

@@ -32,3 +32,5 @@ export const Net = ({ network }: { network: Network }) => (
     {network[0].toUpperCase()}
   </span>
 );
+
+export const Muted = ({ words }: { words: string }) => (words ? <span class="mute-mark">{words}</span> : null);

@@ -2,8 +2,9 @@
 import { useMemo } from "preact/hooks";
 import { usePoll } from "../api";
 import { Live } from "../live";
+import { muteOf } from "../mutes";
 import { CableState, ClockState } from "../parts/host_states";
-import { Net, State } from "../parts/marks";
+import { Muted, Net, State } from "../parts/marks";
 import { BoundPlot } from "../parts/plot";
 import { Latency } from "../parts/latency";
 import { RoutePlots } from "../parts/route_plots";
@@ -48,8 +49,9 @@ function rowOf(live: Live, route: Route) {
   const stream = live.plant.streams.get(route.stream);
   const counters = live.telemetry.clocks[route.receiver] ? route.counters ?? undefined : undefined;
   const arrives = counters && route.standing !== "silent";
+  const mute = muteOf(live, route);
   return (
-    <tr>
+    <tr class={mute === "muted" ? "is-muted" : undefined}>
       <td>
         {range(route.output, route.channels)}
         <Labelled labels={live.plant.devices.get(route.receiver)?.labels} first={route.output} count={route.channels} />
@@ -64,7 +66,7 @@ function rowOf(live: Live, route: Route) {
         </small>
       </td>
       <td class="wraps">
-        <State tone={toneOfStanding[route.standing]}>{route.standing}</State>
+        <State tone={toneOfStanding[route.standing]}>{route.standing}</State> <Muted words={mute} />
         <small>{route.reason}</small>
       </td>
       <td>
@@ -87,7 +89,7 @@ function rowOf(live: Live, route: Route) {
 
 /** A desk has hundreds, and few change at once. */
 const RouteRow = ({ live, route }: { live: Live; route: Route }) =>
-  useMemo(() => rowOf(live, route), [live.plant, !live.telemetry.clocks[route.receiver], JSON.stringify(route)]);
+  useMemo(() => rowOf(live, route), [live.plant, !live.telemetry.clocks[route.receiver], muteOf(live, route), JSON.stringify(route)]);
 
 function Routes({ live, routes }: { live: Live; routes: Route[] }) {
   const ailingFirst = [...routes].sort((one, other) =>
@@ -119,7 +121,16 @@ function Routes({ live, routes }: { live: Live; routes: Route[] }) {
   );
 }
 
-function Gaps({ gaps }: { gaps: DeviceDetail["gaps"] }) {
+/** The alarm that stood for this device at that time. One is found a few seconds after its cause begins. */
+function alarmAt(time: string | null, device: string, live: Live) {
+  const at = Date.parse(time ?? "");
+  return [...live.alarms, ...live.telemetry.cleared].find(({ severity, receivers, raised, lasted_s }) => {
+    const since = (at - Date.parse(raised ?? "")) / 1000;
+    return severity === "failing" && receivers.includes(device) && since > -4 && since <= lasted_s;
+  });
+}
+
+function Gaps({ live, device, gaps }: { live: Live; device: string; gaps: DeviceDetail["gaps"] }) {
   if (gaps.length === 0) return <p class="dim">None reported since this controller started.</p>;
   return (
     <table class="list wide" id="gaps">
@@ -130,15 +141,25 @@ function Gaps({ gaps }: { gaps: DeviceDetail["gaps"] }) {
         <th class="figure">Length, ms</th>
         <th>Why</th>
       </tr>
-      {gaps.map(({ incident, length_ms }) => (
-        <tr>
-          <td>{timeOfDay(incident.time)}</td>
-          <td data-heading="output">{incident.output}</td>
-          <td>{incident.stream}</td>
-          <td class="figure" data-heading="length, ms">{number(+length_ms.toFixed(1))}</td>
-          <td>{gapCauses[incident.cause]}</td>
-        </tr>
-      ))}
+      {gaps.map(({ incident, length_ms, channels }) => {
+        const alarm = alarmAt(incident.time, device, live);
+        return (
+          <tr>
+            <td>{timeOfDay(incident.time)}</td>
+            <td data-heading="output">{channels ? range(incident.output, channels) : `from ${incident.output}`}</td>
+            <td>{incident.stream}</td>
+            <td class="figure" data-heading="length, ms">{number(+length_ms.toFixed(1))}</td>
+            <td class="wraps">
+              {gapCauses[incident.cause]}
+              {alarm && (
+                <small>
+                  during <a href="#alarms">{alarm.title}</a>
+                </small>
+              )}
+            </td>
+          </tr>
+        );
+      })}
     </table>
   );
 }
@@ -154,6 +175,7 @@ export function DevicePage({ live, device }: { live: Live; device: Device }) {
     .map((route) => ({ ...route, counters: counters.get(`${route.output} ${route.stream}`) }));
   const history = usePoll<History>(`/history?node=${encodeURIComponent(name)}`, 2000).value;
   const clock = live.telemetry.clocks[name];
+  const mute = muteOf(live, { receiver: name, output: 1, channels: outputs });
   const sends = live.plant.show.streams.filter((stream) => stream.sender === name).map((stream) => stream.name);
   const alarms = live.alarms.filter((alarm) => alarm.receivers.includes(name) || alarm.nodes.includes(name));
   return (
@@ -189,6 +211,14 @@ export function DevicePage({ live, device }: { live: Live; device: Device }) {
             </dd>
           </div>
           {outputs > 0 && <Latency of={name} />}
+          {mute && (
+            <div id="mutes">
+              <dt>Outputs</dt>
+              <dd>
+                <Muted words={mute === "muted" ? "all muted" : mute} />
+              </dd>
+            </div>
+          )}
           {sends.length > 0 && (
             <div>
               <dt>Sends</dt>
@@ -221,7 +251,7 @@ export function DevicePage({ live, device }: { live: Live; device: Device }) {
       {detail && outputs > 0 && (
         <section class="card">
           <h2>Gaps</h2>
-          <Gaps gaps={detail.gaps} />
+          <Gaps live={live} device={name} gaps={detail.gaps} />
         </section>
       )}
       <Labels live={live} device={live.plant.devices.get(name)!} />

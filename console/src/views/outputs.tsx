@@ -7,21 +7,22 @@ import { Live } from "../live";
 import { State } from "../parts/marks";
 import { Output } from "../types";
 import { counted, pageOf, samplesIn } from "../words";
+import { Meaning, meaningsOf, ofReceivers, patternFor, Place } from "./output_search";
 import { anyOutputs, Change, Changes, useChanges } from "./patch/changes";
 import { Confirmation } from "./patch/confirmation";
 
-const mostRows = 64;
+const rowsInPage = 64;
+/** As the subject of the address. No receiver has a colon in its name. */
+const mutedOnes = ":muted";
 const tone = { level_dbfs: -20, hz: 1000, seconds: 10 };
 const silenceS = 10;
 
-type Place = { receiver: string; output?: number };
-
 /** At least the outputs that the controller will take it for: all from a pattern's first bracket on counts as a star. */
-function outputsAt({ receiver, output }: Place, { plant }: Live) {
+function outputsAt({ receiver, output, channels = 1 }: Place, { plant }: Live) {
   const pattern = new RegExp(`^${receiver.replace(/[[\\].*/, "*").replace(/[^\w*-]/g, ".").replace(/\*+/g, ".*")}$`);
   const names = [...plant.devices.keys()].filter((name) => pattern.test(name));
   if (receiver === "*" || names.length === 0) return [anyOutputs];
-  return names.map((name) => ({ receiver: name, output: output ?? 1, channels: output ? 1 : Infinity }));
+  return names.map((name) => ({ receiver: name, output: output ?? 1, channels: output ? channels : Infinity }));
 }
 
 /** A mute keeps its place among the mutes, and waits for nothing else. */
@@ -113,51 +114,72 @@ function Row({ output, changes }: { output: Output; changes: Changes }) {
 }
 
 const useOutputs = (query: string | null, changes: Changes) =>
-  usePoll<{ outputs: Output[]; total: number }>(query && `/outputs?limit=${mostRows}&${query}`, 500, changes.news).value;
+  usePoll<{ outputs: Output[]; total: number }>(query && `/outputs?${query}`, 500, changes.news).value;
 
 export function Outputs({ live, subject }: { live: Live; subject?: string }) {
+  const isOfMutes = subject === mutedOnes;
+  return <OutputList key={isOfMutes} live={live} subject={isOfMutes ? undefined : subject} isOfMutes={isOfMutes} />;
+}
+
+function OutputList({ live, subject, isOfMutes }: { live: Live; subject?: string; isOfMutes: boolean }) {
   const usual = useChanges();
   const setBy = ({ body }: Change) => ((body as { edits?: Place[] }).edits ?? [body as Place]).flatMap((it) => outputsAt(it, live));
   const changes: Changes = { ...usual, send: (change) => usual.send({ ...change, isLeaderless: live.onlyMutes, sets: setBy(change) }) };
   const [search, setSearch] = useState<string | null>(null);
+  const [chosen, setChosen] = useState<Meaning["kind"] | null>(null);
+  const [onlyMuted, setOnlyMuted] = useState(isOfMutes);
+  const [rows, setRows] = useState(rowsInPage);
   const [asking, setAsking] = useState<"Mute" | "Unmute" | null>(null);
   const words = search?.trim();
-  const receiver = search === null ? subject ?? "*" : !words ? "*" : /[*?[]/.test(words) ? words : `*${words}*`;
-  const ofReceivers = useOutputs(`receiver=${encodeURIComponent(receiver)}`, changes);
-  // Words that name no receiver may be a label, a stream or one output.
-  const isByRow = !!words && ofReceivers?.total === 0;
-  const found = useOutputs(isByRow ? `find=${encodeURIComponent(words)}` : null, changes);
-  const listed = isByRow ? found : ofReceivers;
-  const places = isByRow ? (found?.outputs ?? []).map(({ receiver, output }) => ({ receiver, output })) : [{ receiver }];
-  const areAllShown = !isByRow || (places.length > 0 && places.length === found?.total);
-  const these = isByRow ? `the ${counted(places.length, "output")} shown` : `every output of ${receiver === "*" ? "the show" : receiver}`;
+  const byName = ofReceivers(search === null ? subject ?? "*" : patternFor(words!));
+  const named = useOutputs(words ? `limit=0&${byName.query}` : null, changes);
+  const meanings = words ? meaningsOf(words, live, named?.total !== 0) : [byName];
+  const meaning = meanings.find(({ kind }) => kind === chosen) ?? meanings[0];
+  const listed = useOutputs(`limit=${rows}&${meaning.query}${onlyMuted ? "&muted=true" : ""}`, changes);
+  const places = meaning.places ?? (listed?.outputs ?? []).map(({ receiver, output }) => ({ receiver, output }));
+  const canSet = places.length > 0 && (!!meaning.places || places.length === listed?.total);
+  const these = meaning.these ?? `the ${counted(places.length, "output")} shown`;
+  const more = listed ? listed.total - listed.outputs.length : 0;
+  // An earlier change's good news must not pass for the answer to this question.
+  const news = asking && changes.news?.tone === "good" ? null : changes.news;
   return (
     <section class="card stack">
       <div class="bar">
         <input
           type="search"
-          placeholder="Receiver, pattern or label"
+          placeholder="Receiver, stream, zone or label"
           aria-label="Find receivers"
           value={search ?? subject ?? ""}
-          onInput={(event) => (setSearch(event.currentTarget.value), setAsking(null))}
+          onInput={(event) => (setSearch(event.currentTarget.value), setChosen(null), setRows(rowsInPage), setAsking(null))}
         />
         {(["Mute", "Unmute"] as const).map((verb) => (
-          <button disabled={(!!live.forbidden && !live.onlyMutes) || !areAllShown} onClick={() => setAsking(verb)}>
-            {verb} {receiver === "*" ? "all" : "these"}
+          <button disabled={(!!live.forbidden && !live.onlyMutes) || !canSet} onClick={() => setAsking(verb)}>
+            {verb} {places[0]?.receiver === "*" ? "all" : "these"}
           </button>
         ))}
         <p id="news" role="status">
-          {changes.news ? <State tone={changes.news.tone}>{changes.news.text}</State> : <span class="dim">{live.forbidden}</span>}
+          {news ? <State tone={news.tone}>{news.text}</State> : <span class="dim">{live.forbidden}</span>}
         </p>
+        {asking && canSet && (
+          <Confirmation
+            question={`${asking} ${these}?`}
+            verb={asking}
+            onConfirm={() => set(changes, `${asking} ${these}`, ...places.map((place) => ({ ...place, muted: asking === "Mute" })))}
+            onClose={() => setAsking(null)}
+          />
+        )}
       </div>
-      {asking && areAllShown && (
-        <Confirmation
-          question={`${asking} ${these}?`}
-          verb={asking}
-          onConfirm={() => set(changes, `${asking} ${these}`, ...places.map((place) => ({ ...place, muted: asking === "Mute" })))}
-          onClose={() => setAsking(null)}
-        />
-      )}
+      <div class="chips" id="meanings">
+        <button aria-pressed={onlyMuted} onClick={() => setOnlyMuted(!onlyMuted)}>
+          Only muted
+        </button>
+        {meanings.length > 1 &&
+          meanings.map((each) => (
+            <button aria-pressed={each === meaning} onClick={() => (setChosen(each.kind), setAsking(null))}>
+              {each.name}
+            </button>
+          ))}
+      </div>
       <fieldset disabled={!!live.forbidden}>
         <table class="list wide" id="outputs">
           {listed?.outputs.map((output) => (
@@ -165,9 +187,9 @@ export function Outputs({ live, subject }: { live: Live; subject?: string }) {
           ))}
         </table>
       </fieldset>
+      {more > 0 && <button onClick={() => setRows(4 * rows)}>Show more: {counted(more, "output")} left</button>}
       <small>
-        {listed && listed.total > mostRows && `Search to find ${counted(listed.total - mostRows, "more output")}. `}
-        {listed?.total === 0 && "No receiver matches. "}
+        {listed?.total === 0 && (onlyMuted ? "None of these is muted. " : meaning.kind === "stream" ? "No output plays it. " : "No receiver matches. ")}
         Tone is {tone.hz} Hz at {tone.level_dbfs} dBFS, for {tone.seconds} s. Watch raises an alarm for clipping, or {silenceS} s of
         silence.
       </small>

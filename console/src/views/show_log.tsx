@@ -29,6 +29,7 @@ function phraseOf(entry: Entry): [Tone, string] | undefined {
   if (kind === "order") return ["warning", `${name} was given the order ${title}`];
   if (kind === "powered-up") return ["good", "Powered up"];
   if (kind === "gap") return ["failing", `Gaps (${gapCauses[entry.cause!]})`];
+  if (kind === "gap-end-unknown") return ["failing", "Contact lost during a gap: end unknown"];
   if (kind === "clock") return [toneOfClock(clock), `Clock ${clock!.state === "holdover" ? "in " : ""}${clock!.state}`];
   if (kind === "carrier")
     return [entry.up ? "good" : "warning", `The ${network} link light ${entry.up ? "on" : "off"}`];

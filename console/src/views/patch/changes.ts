@@ -3,6 +3,7 @@ import { useEffect, useState } from "preact/hooks";
 import { ask, pause, Refusal } from "../../api";
 import { Tone, toneOfOutcome } from "../../tones";
 import { Feed, Health, Output, Outputs, Reply, Route, Show } from "../../types";
+import { noteUnfinished } from "../../unfinished";
 
 export interface Change {
   label: string;
@@ -156,12 +157,14 @@ async function inTurn(change: Change, work: (mine: Open) => Promise<unknown>) {
   const mine = { change, emergency: desk.emergency, accepted: false };
   desk.emergency = false;
   open.push(mine);
+  noteUnfinished(open.map((it) => it.change.label));
   try {
     tell(change.label, "pending", mustWait(mine) ? "it waits for an earlier change" : "");
     await awaitTurn(mine);
     await work(mine);
   } finally {
     open.splice(open.indexOf(mine), 1);
+    noteUnfinished(open.map((it) => it.change.label));
   }
 }
 

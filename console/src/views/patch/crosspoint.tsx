@@ -2,7 +2,8 @@
 import { useState } from "preact/hooks";
 import { sdpOf } from "../../api";
 import { Live } from "../../live";
-import { State } from "../../parts/marks";
+import { muteOf } from "../../mutes";
+import { Muted, State } from "../../parts/marks";
 import { takes } from "../../plant";
 import { toneOfStanding } from "../../tones";
 import { Device, Route, Stream } from "../../types";
@@ -12,7 +13,7 @@ import { BackupSource } from "./backup_source";
 import { Changes, overlap } from "./changes";
 import { Delay } from "./delay";
 
-function Patched({ route, only, changes }: { route: Route; only?: number; changes: Changes }) {
+function Patched({ live, route, only, changes }: { live: Live; route: Route; only?: number; changes: Changes }) {
   const outputs = { receiver: route.receiver, output: only ?? route.output, channels: only ? 1 : route.channels };
   const where = range(outputs.output, outputs.channels);
   const unpatch = () =>
@@ -27,7 +28,8 @@ function Patched({ route, only, changes }: { route: Route; only?: number; change
       <State tone={toneOfStanding[route.standing]}>{route.standing}</State>
       <p class="dim">{route.reason || "Saved in both places, and arriving on red and on blue."}</p>
       <p>
-        Channel {range(route.first_channel, route.channels)} on output {range(route.output, route.channels)}
+        Channel {range(route.first_channel, route.channels)} on output {range(route.output, route.channels)}{" "}
+        <Muted words={muteOf(live, route)} />
       </p>
       <Delay
         outputs={outputs}
@@ -141,7 +143,7 @@ export function Crosspoint({ live, stream, row, column, routes, changes }: Props
       </h3>
       <fieldset disabled={!!live.forbidden}>
         {routes.map((route) => (
-          <Patched key={`${row.key} ${column.key} ${route.output}`} route={route} only={outputOf(route)} changes={changes} />
+          <Patched key={`${row.key} ${column.key} ${route.output}`} live={live} route={route} only={outputOf(route)} changes={changes} />
         ))}
         {stream.kind === "audio" &&
           routes.map((route) => (
