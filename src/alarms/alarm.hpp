@@ -50,6 +50,7 @@ enum class Cause : std::uint8_t {
   split_sources,  ///< outputs with the same two sources are not on the same one
   activation,     ///< one that an NMOS client had scheduled has failed
   output,         ///< one of its two sound cards has gone
+  feed_clock,     ///< a foreign stream's sender is off show time, or drifts from it
 };
 
 struct Alarm {
@@ -98,11 +99,11 @@ constexpr std::string_view name(Severity severity) {
 
 constexpr std::string_view name(Cause cause) {
   constexpr std::string_view kNames[] = {
-      "cable-cut",    "switch-down", "path-down",     "zone-down",     "node-lost",      "loss",
-      "skew",         "margin",      "gaps",          "out-of-place",  "no-grandmaster", "no-backup",
-      "clock-adrift", "wrong-time",  "store",         "duplicate",     "not-understood", "wrong-key",
-      "other-show",   "disk",        "round-trip",    "reference",     "input",          "fork",
-      "silence",      "clipping",    "backup-source", "split-sources", "activation",     "output"};
+      "cable-cut",  "switch-down", "path-down",      "zone-down",      "node-lost",  "loss",          "skew",
+      "margin",     "gaps",        "out-of-place",   "no-grandmaster", "no-backup",  "clock-adrift",  "wrong-time",
+      "store",      "duplicate",   "not-understood", "wrong-key",      "other-show", "disk",          "round-trip",
+      "reference",  "input",       "fork",           "silence",        "clipping",   "backup-source", "split-sources",
+      "activation", "output",      "feed-clock"};
   return kNames[static_cast<int>(cause)];
 }
 

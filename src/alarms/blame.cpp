@@ -1,6 +1,7 @@
 #include "alarms/blame.hpp"
 
 #include <algorithm>
+#include <set>
 
 namespace corvane::alarms {
 namespace {
@@ -27,11 +28,16 @@ void add_place(std::vector<Suspects>& places, Suspects suspects) {
 }  // namespace
 
 std::vector<Suspects> blame(const show::Show& show, std::span<const Trace> traces, Leg leg,
-                            const std::function<bool(const Trace&)>& is_sick) {
+                            const std::function<bool(const Trace&)>& is_sick, bool is_rare) {
+  std::set<StreamId> sick_streams;
+  for (const Trace& trace : traces) {
+    if (is_rare && is_sick(trace)) sick_streams.insert(trace.stream);
+  }
   std::vector<int> scores(2 * show.links.size());
   std::vector<std::span<const show::Hop>> sick;
   for (const Trace& trace : traces) {
     if (trace.unseen || trace.is_foreign || trace.excused[leg]) continue;
+    if (is_rare && !sick_streams.contains(trace.stream)) continue;
     const bool accuses = is_sick(trace);
     if (accuses) sick.emplace_back(trace.path[leg]);
     for (const show::Hop& hop : trace.path[leg]) scores[index_of(hop)] += accuses ? kAccuses : -kClears;

@@ -12,7 +12,8 @@ namespace corvane::alarms {
 using Suspects = std::vector<LinkId>;
 
 /// One set for each separate place, the one that explains most first. Empty if the symptom is scattered.
+/// A symptom that `is_rare` may have passed other streams by, so only the same stream's healthy routes clear a cable.
 std::vector<Suspects> blame(const show::Show& show, std::span<const Trace> traces, Leg leg,
-                            const std::function<bool(const Trace&)>& is_sick);
+                            const std::function<bool(const Trace&)>& is_sick, bool is_rare);
 
 }  // namespace corvane::alarms

@@ -12,6 +12,12 @@ namespace {
 
 using Test = std::function<bool(const Trace&)>;
 
+/// A cable that takes so many packets from one stream hardly ever takes none from another.
+constexpr std::uint64_t kSpareNone = 8;
+
+/// The alarm `feed-clock` explains why its packets are late or unplayed.
+bool is_off_time(const Trace& trace) { return trace.wrong_clock && trace.wrong_clock->is_unplayable; }
+
 bool is_excused(const Trace& trace) { return trace.excused.red || trace.excused.blue; }
 
 /// Calls `note` for each route that fails the test.
@@ -31,11 +37,11 @@ std::string name_of(const show::Show& show, LinkId link) {
 }
 
 /// Marks the cables in `alarm`, and returns "on a.red or b.red, and on c.red".
-std::string place(const Scene& scene, Leg leg, const Test& is_sick, Alarm& alarm) {
+std::string place(const Scene& scene, Leg leg, const Test& is_sick, Alarm& alarm, bool is_rare = false) {
   alarm.key = name(leg);
   alarm.network = leg;
   std::string text;
-  for (const Suspects& suspects : blame(scene.show, scene.traces, leg, is_sick)) {
+  for (const Suspects& suspects : blame(scene.show, scene.traces, leg, is_sick, is_rare)) {
     for (const LinkId link : suspects) {
       text += (link != suspects.front() ? " or " : text.empty() ? "on " : ", and on ") + name_of(scene.show, link);
       alarm.links.push_back(link);
@@ -47,16 +53,21 @@ std::string place(const Scene& scene, Leg leg, const Test& is_sick, Alarm& alarm
 const char* title_of(Leg leg) { return leg == Leg::red ? "Red" : "Blue"; }
 
 Alarm loss_on(const Scene& scene, Leg leg) {
-  const Test is_sick = [&](const Trace& trace) { return trace.own_loss(leg) > 0 && !trace.excused[leg]; };
+  const Test is_sick = [&](const Trace& trace) {
+    return trace.has_own_loss(leg) && !trace.excused[leg] && !is_off_time(trace);
+  };
   double worst = 0;
+  std::uint64_t most_missed = 0;
   Severity severity = Severity::warning;
   Alarm alarm = gather(scene, Cause::loss, is_sick, [&](const Trace& trace) {
     worst = std::max(worst, trace.loss[leg]);
+    most_missed = std::max(most_missed, trace.missed_alone[leg] + trace.gaps);
     if (trace.is_unprotected()) severity = Severity::unprotected;
   });
   if (alarm.routes == 0) return alarm;
   alarm.severity = severity;
-  alarm.title = fmt::format("{} is losing packets {}", title_of(leg), place(scene, leg, is_sick, alarm));
+  alarm.title = fmt::format("{} is losing packets {}", title_of(leg),
+                            place(scene, leg, is_sick, alarm, most_missed < kSpareNone));
   alarm.effect = fmt::format("Up to {:.1f}% lost or late for {}.", 100 * worst, victims_in_words(scene.show, alarm));
   alarm.advice = "Look for a damaged cable, a dirty connector or an overloaded link.";
   return alarm;
@@ -100,7 +111,8 @@ Alarm thin_margin(const Scene& scene) {
   const Test is_sick = [&](const Trace& trace) {
     const Duration least = std::max(show::skew_window_of(scene.show, trace.receiver) * 3 / 4,
                                     show::latency_of(scene.show, trace.receiver) / 4);
-    return trace.margin && *trace.margin < least && trace.gaps == 0;
+    return trace.margin && *trace.margin < least && trace.gaps == 0 &&
+           !(trace.wrong_clock && trace.wrong_clock->behind > 0ns);
   };
   Duration worst = Duration::max();
   Duration latency{};
@@ -118,7 +130,7 @@ Alarm thin_margin(const Scene& scene) {
 }
 
 Alarm gaps(const Scene& scene) {
-  const Test is_sick = [](const Trace& trace) { return trace.has_gaps() && !is_excused(trace); };
+  const Test is_sick = [](const Trace& trace) { return trace.has_gaps() && !is_excused(trace) && !is_off_time(trace); };
   Alarm alarm = gather(scene, Cause::gaps, is_sick, [](const Trace&) {});
   if (alarm.routes == 0) return alarm;
   alarm.severity = Severity::failing;

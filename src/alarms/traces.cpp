@@ -82,11 +82,17 @@ std::vector<Trace> Tracer::trace(const Survey& survey, const Hearsay& hearsay, D
       }
       if (const media::RouteStats* stats = stats_of(device, listed.route)) remember(memory, listed.route, *stats, now);
       // A leg that a stream does not have has lost nothing.
-      if (foreign && !listed.route.selected().has_two_legs()) memory.seconds[0].beat.loss = {};
+      if (foreign && !listed.route.selected().has_two_legs()) {
+        memory.seconds[0].beat.loss = {};
+        memory.seconds[0].missed_alone = {};
+      }
       if (now - memory.seconds[0].reported < kSymptomLasts) fold(memory.seconds[0].beat, beats_[device.node]);
 
       Trace& trace = traces.emplace_back(Trace{device.node, listed.route.output, sender, memory.path, listed.standing});
       trace.is_foreign = foreign;
+      trace.stream = listed.route.selected().id;
+      if (const auto* clock = device.health ? device.health->wrong_clock_of(trace.stream) : nullptr)
+        trace.wrong_clock = *clock;
       trace.is_outgoing = std::ranges::any_of(device.outgoing, [&](const auto& it) { return &it == each; });
       const bool is_deaf = !hearsay.is_silent(device.node) && !device.reachable.red && !device.reachable.blue;
       memory.deaf_since = is_deaf ? std::optional(memory.deaf_since.value_or(now)) : std::nullopt;
@@ -111,14 +117,16 @@ void Tracer::remember(Memory& memory, const media::Route& route, const media::Ro
 
   Beat beat{.gaps = stats.gaps - before->gaps};
   const auto packets = static_cast<double>(due(stats) - due(*before));
+  PerLeg<std::uint64_t> more;
   for (const Leg leg : kLegs) {
-    const double more = static_cast<double>(missed(stats, leg)) - static_cast<double>(missed(*before, leg));
-    beat.loss[leg] = std::clamp(more / packets, 0.0, 1.0);
+    more[leg] = missed(stats, leg) - std::min(missed(stats, leg), missed(*before, leg));
+    beat.loss[leg] = std::min(static_cast<double>(more[leg]) / packets, 1.0);
   }
+  const std::uint64_t on_both = std::min({beat.gaps, more.red, more.blue});
   if (beat.loss.red < 1 && beat.loss.blue < 1) beat.skew = stats.mean_skew;
   if (stats.played > before->played) beat.margin = stats.margin;
   std::shift_right(memory.seconds.begin(), memory.seconds.end(), 1);
-  memory.seconds[0] = {now, beat};
+  memory.seconds[0] = {now, beat, {more.red - on_both, more.blue - on_both}};
 }
 
 void Tracer::summarise(const Memory& memory, Duration now, Trace& trace) {
@@ -126,12 +134,15 @@ void Tracer::summarise(const Memory& memory, Duration now, Trace& trace) {
   trace.out_of_place = memory.stats->out_of_place;
   trace.skew = memory.seconds[0].beat.skew;
   trace.margin = memory.seconds[0].beat.margin;
-  for (const auto& [reported, beat] : memory.seconds) {
+  for (const auto& [reported, beat, missed_alone] : memory.seconds) {
     trace.skew = trace.skew && beat.skew ? abs(*beat.skew) < abs(*trace.skew) ? beat.skew : trace.skew : std::nullopt;
     trace.margin = trace.margin && beat.margin ? std::max(trace.margin, beat.margin) : std::nullopt;
     if (now - reported >= kSymptomLasts) continue;
     trace.gaps += beat.gaps;
-    for (const Leg leg : kLegs) trace.loss[leg] = std::max(trace.loss[leg], beat.loss[leg]);
+    for (const Leg leg : kLegs) {
+      trace.loss[leg] = std::max(trace.loss[leg], beat.loss[leg]);
+      trace.missed_alone[leg] += missed_alone[leg];
+    }
   }
 }
 

@@ -23,8 +23,11 @@ struct Trace {
   control::Standing standing = control::Standing::unconfirmed;
   bool is_foreign = false;   ///< most of its path is unknown, so its symptoms accuse no cable
   bool is_outgoing = false;  ///< it plays only until a pending request is through
+  StreamId stream = 0;
+  std::optional<media::FeedClock> wrong_clock;  ///< of its foreign sender, which has its own alarm
 
-  PerLeg<double> loss;  ///< the share of packets that this leg missed, at the worst
+  PerLeg<double> loss;                 ///< the share of packets that this leg missed, at the worst
+  PerLeg<std::uint64_t> missed_alone;  ///< packets that were no gap, since the other leg brought them
   std::uint64_t gaps = 0;
   std::optional<Duration> skew;    ///< the least of the last three seconds' means, so that one hiccup is no trend
   std::optional<Duration> margin;  ///< likewise the most
@@ -35,9 +38,7 @@ struct Trace {
   PerLeg<bool> excused;  ///< or did so lately, which explains whatever its counters say
 
   /// What both legs missed is a gap, and has its own alarm. But a leg that is broken anyway is no company.
-  double own_loss(Leg leg) const {
-    return loss[leg] - (gaps > 0 && !excused[other(leg)] ? std::min(loss.red, loss.blue) : 0);
-  }
+  bool has_own_loss(Leg leg) const { return excused[other(leg)] ? loss[leg] > 0 : missed_alone[leg] > 0; }
 
   bool has_gaps() const;  ///< or may have, unseen
   bool is_failing() const { return has_gaps() || out_of_place; }
@@ -66,6 +67,7 @@ class Tracer {
   struct Second {
     Duration reported = -1h;
     Beat beat;
+    PerLeg<std::uint64_t> missed_alone{};
   };
 
   struct Memory {

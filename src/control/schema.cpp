@@ -50,7 +50,9 @@ CORVANE_FIELDS(LineCheck, tones, silent, clipping, short_of_a_card);
 CORVANE_FIELDS(media::Thumbnail, width, height, pixels);
 CORVANE_FIELDS(media::Reading, output, peaks, picture);
 CORVANE_FIELDS(SoundSystem, input, output);
-CORVANE_FIELDS(Health, clock, carrier, routes, sound_system, lane_takeovers, line_check, unselected_sources);
+CORVANE_FIELDS(media::FeedClock, stream, behind, drift, is_unplayable);
+CORVANE_FIELDS(Health, clock, carrier, routes, sound_system, lane_takeovers, line_check, unselected_sources,
+               wrong_clocks);
 CORVANE_FIELDS(CarrierChanged, leg, up);
 CORVANE_FIELDS(IncidentsLost, count);
 CORVANE_CHOICES(decltype(Incident::what), powered_up, clock, carrier, gap, lost);

@@ -1,6 +1,7 @@
 // What a device tells the controller about its health, once a second.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -10,6 +11,7 @@
 #include "base/ids.hpp"
 #include "base/time.hpp"
 #include "control/request.hpp"
+#include "media/feed_clock.hpp"
 #include "media/route.hpp"
 #include "timing/status.hpp"
 
@@ -74,6 +76,8 @@ struct LineCheck {
   bool operator==(const LineCheck&) const = default;
 };
 
+inline constexpr char kOffTime[] = " arrives, but its sender's clock is off show time";
+
 struct Health {
   timing::ClockStatus clock;
   PerLeg<bool> carrier;
@@ -82,6 +86,13 @@ struct Health {
   std::uint64_t lane_takeovers = 0;  ///< times since power-up that its second media lane has stepped in
   LineCheck line_check{};
   std::vector<media::RouteStats> unselected_sources{};  ///< of routes that have a backup. `routes` has the selected
+  std::vector<media::FeedClock> wrong_clocks{};
+
+  const media::FeedClock* wrong_clock_of(StreamId stream) const {
+    const auto found = std::ranges::find(wrong_clocks, stream, &media::FeedClock::stream);
+    return found == wrong_clocks.end() ? nullptr : &*found;
+  }
+  bool is_off_time(StreamId stream) const { return wrong_clock_of(stream) && wrong_clock_of(stream)->is_unplayable; }
 };
 
 struct PoweredUp {};

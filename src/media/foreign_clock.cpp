@@ -21,6 +21,12 @@ constexpr Duration kOtherOffset = 1s;
 constexpr Duration kPlainlyAhead = 5ms;
 /// A sample may share a packet of ours with one that is this much older.
 constexpr Duration kRepacking = 1ms;
+/// Beyond these a sender is off show time. The first leaves some warning before kPlainlyAhead. For the second, AES67
+/// lets a sender hold a packet back for 17 ms at most.
+constexpr Duration kUsualLead = 2ms;
+constexpr Duration kUsualLag = 20ms;
+/// A drift is told once it has used this much of the latency, or a sixteenth if that is less.
+constexpr Duration kNoticeableDrift = 2ms;
 
 /// The RTP timestamp of the nearest sample to `time`.
 std::uint32_t timestamp_at(const Cadence& cadence, ShowTime time) {
@@ -57,6 +63,7 @@ void ForeignClock::rebase(Duration by) {
   adrift_since_ = early_since_ = window_began_ = std::nullopt;
   // The sender counts as restarted, so that its offset is found again.
   if (is_estimated()) ssrcs_ = {};
+  drift_ = {};
 }
 
 bool ForeignClock::hear(Leg leg, const wire::RtpHeader& header, ShowTime arrival) {
@@ -69,7 +76,27 @@ bool ForeignClock::hear(Leg leg, const wire::RtpHeader& header, ShowTime arrival
     last_in_step_ = last_held_ = arrival;
     adrift_since_.reset();
   }
+  if (!first_offset_) first_offset_ = offset_;
+  if (described_) {
+    watch_drift(last_age_, arrival);
+  } else if (first_offset_) {
+    watch_drift(age_by(*first_offset_, header.timestamp, arrival), arrival);
+  }
   return slipped;
+}
+
+void ForeignClock::watch_drift(Duration age, ShowTime arrival) {
+  if (!drift_.hear(age, arrival, std::min(latency_ / 16, kNoticeableDrift))) [[likely]]
+    return;
+  // Another sample rate has its own report.
+  finding_ = {.drift = !described_ && is_not_as_described() ? 0ns : drift_.drift()};
+  const auto ages = drift_.last_ages();
+  if (!described_ || !ages) return;
+  const auto [least, most] = std::minmax(ages->first, ages->second);
+  const Duration latest = cadence_.deadline(0, latency_) - ShowTime{};
+  if (most < -kUsualLead || least > std::min(latest * 3 / 4, latest - latency_ + kUsualLag))
+    finding_.behind = ages->first;
+  finding_.is_unplayable = most < earliest_age_ || least > latest;
 }
 
 // A leg that brings a packet too late has no lag to its credit, since only a slip can make it play.

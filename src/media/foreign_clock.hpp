@@ -5,6 +5,8 @@
 #include <optional>
 
 #include "media/cadence.hpp"
+#include "media/drift_watch.hpp"
+#include "media/feed_clock.hpp"
 #include "media/rate_watch.hpp"
 #include "wire/rtp.hpp"
 
@@ -32,6 +34,9 @@ class ForeignClock {
   bool is_not_as_described() const {
     return (rate_.pace() == RateWatch::Pace::wrong && (!described_ || adrift_since_)) || is_ahead_;
   }
+
+  /// Without the stream's id. It is renewed twice a second while packets come.
+  const FeedClock& finding() const { return finding_; }
 
   /// Whether the offset was worked out from the packets' age, and so holds only in the time in which that was done.
   bool is_estimated() const {
@@ -65,6 +70,7 @@ class ForeignClock {
   bool take_exact_offset(std::uint32_t timestamp, ShowTime arrival);
   bool estimate_offset(std::uint32_t timestamp, ShowTime arrival);
   void note_age(Duration age, ShowTime arrival);
+  void watch_drift(Duration age, ShowTime arrival);
 
   /// From the packet's stamp to its arrival, if the stream had this offset.
   Duration age_by(std::uint32_t offset, std::uint32_t timestamp, ShowTime arrival) const {
@@ -95,6 +101,9 @@ class ForeignClock {
   bool is_ahead_ = false;  ///< the last packet was earlier than that
 
   RateWatch rate_;
+  std::optional<std::uint32_t> first_offset_;  ///< of a sender with its own clock, whose drift goes on through slips
+  DriftWatch drift_;
+  FeedClock finding_;
 };
 
 }  // namespace corvane::media

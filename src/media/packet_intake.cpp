@@ -38,6 +38,13 @@ bool is_from_its_sender(Subscription& subscription, Leg leg, const wire::Datagra
   return subscription.sources->takes(packet, subscription.last_arrival);
 }
 
+void note_wrong_clock(Subscription::Heard& heard, const FeedClock& clock, LocalTime arrived) {
+  heard.behind.set(clock.behind);
+  heard.drift.set(clock.drift);
+  heard.is_unplayable.set(clock.is_unplayable);
+  heard.wrong_clock.set(arrived);
+}
+
 void tell_standby_of_source(const Subscription& subscription, Leg leg, const wire::Datagram& datagram,
                             Verdict verdict) {
   Subscription::Lanes& lanes = *subscription.lanes;
@@ -195,6 +202,8 @@ Verdict PacketIntake::take_foreign(Subscription& subscription, Leg leg, const wi
     if (latency_.is_in_doubt(clock_.now() + clock_.renumbering().total)) copy.senders_latency = -1ms;
     offer(subscription, copy, arrived);
   }
+  if (!theirs.finding().is_sound()) [[unlikely]]
+    note_wrong_clock(subscription.heard, theirs.finding(), arrived);
   if (theirs.is_being_timed()) subscription.sources->note_on_trial(leg, arrived);
   subscription.heard.has_same_last_packet.set(subscription.repacketiser->has_same_last_packet());
   if (!subscription.repacketiser->has_wrong_format(leg)) return Verdict::taken;

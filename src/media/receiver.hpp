@@ -129,6 +129,9 @@ class Receiver {
   /// When a packet to the group of `stream` last proved to be of another stream, format or sender.
   std::optional<LocalTime> last_refusal(const Stream& stream) const;
 
+  /// The foreign streams, joined and arriving, whose senders are off show time or drift from it.
+  std::vector<FeedClock> wrong_clocks(LocalTime now) const;
+
   /// True while the route's other source lacks an input that the selected one has.
   bool unselected_lacks_input(const Route& route) const;
 

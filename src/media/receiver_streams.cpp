@@ -114,4 +114,14 @@ std::optional<LocalTime> Receiver::last_refusal(const Stream& stream) const {
   return subscription ? if_ever(subscription->heard.refusal) : std::nullopt;
 }
 
+std::vector<FeedClock> Receiver::wrong_clocks(LocalTime now) const {
+  std::vector<FeedClock> found;
+  for (auto each = joined_.lower_bound(kForeignBit); each != joined_.end(); ++each) {
+    const Subscription::Heard& heard = each->second.subscription->heard;
+    if (const auto at = if_ever(heard.wrong_clock); at && now - *at < DriftWatch::kWindow)
+      found.push_back({each->first, heard.behind.get(), heard.drift.get(), heard.is_unplayable.get()});
+  }
+  return found;
+}
+
 }  // namespace corvane::media

@@ -41,6 +41,12 @@ struct Subscription {
     PerLeg<Relaxed<LocalTime>> arrival{Relaxed(LocalTime::never()), Relaxed(LocalTime::never())};
     Relaxed<LocalTime> refusal{LocalTime::never()};  ///< of a packet of another stream, format or sender
     Relaxed<bool> has_same_last_packet;
+
+    /// The last packet of a foreign stream by which its sender's clock was wrong, and that FeedClock.
+    Relaxed<LocalTime> wrong_clock{LocalTime::never()};
+    Relaxed<Duration> behind;
+    Relaxed<Duration> drift;
+    Relaxed<bool> is_unplayable;
   };
 
   /// What two lanes share. The first says here which packets a standby may play.

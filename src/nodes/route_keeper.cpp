@@ -27,6 +27,10 @@ LocalTime RouteKeeper::run(const timing::SampleClock& samples, const timing::Clo
   logbook().note_clock(status);
   is_muted_for_want_of_lock_ = mutes_when_unlocked && status.state == timing::LockState::unlocked;
   logbook().note_sound_system(converters_.sound_system());
+  if (now >= clocks_due_) {
+    clocks_due_ = now + media::DriftWatch::kWindow / 2;
+    logbook().wrong_clocks() = receiver_.wrong_clocks(now);
+  }
   outlet_.poll_disk(agent_);
   if (receiver_.has_failovers()) agent_.note_failovers(receiver_.take_failovers());
   const LocalTime due = agent_.run(now, clock);

@@ -100,6 +100,7 @@ class RouteKeeper final : private control::Playout, private control::RouteClient
   bool is_muted_for_want_of_lock_ = false;
   Duration renumbering_{};  ///< the agent works in show time, and the receiver in the sample clock's count
   std::optional<control::TableStatus> reported_;
+  LocalTime clocks_due_;  ///< the next look at foreign senders' clocks
 };
 
 }  // namespace corvane::nodes

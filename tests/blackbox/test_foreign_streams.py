@@ -11,7 +11,7 @@ import sys
 import numpy as np
 import pytest
 from guests import API, Plant, sdp_by_hand
-from pace import at_every_pace, at_real_limits
+from pace import at_every_pace, at_paces, at_real_limits
 from product import as_file
 from sound import assert_played, assert_unbroken, write_noise
 
@@ -204,6 +204,27 @@ def test_a_foreign_stream_on_our_clock_plays_on_the_very_sample_that_ours_does(h
     ours, theirs = heard[:, 0:2], heard[:, 2:4]
     both = ours.any(axis=(1, 2)) & theirs.any(axis=(1, 2))
     assert both.any() and (ours[both] == theirs[both]).all()
+
+
+@at_paces("deadlines")
+@pytest.mark.parametrize("ahead_ms, said", [(400, "ahead of show time"), (-400, "behind show time")])
+def test_a_feed_on_another_time_raises_an_alarm_that_names_its_clock_and_no_path(hall, ahead_ms, said):
+    write_noise(hall.folder / "music.wav", width=2)
+    plant = Plant(hall)
+    plant.start()
+    plant.guest.start(sys.executable, "-c", RELAY)
+    more = "a=source-filter: incl IN IP4 239.69.0.1 10.1.0.99\na=ts-refclk:ptp=IEEE1588-2008:traceable\n"
+    sdp = sdp_by_hand("audio", "L16/48000/2", "239.69.0.1", more=more + f"a=mediaclk:direct={4_000_000_007 - 48 * ahead_ms}\n")
+    plant.ask("route", "add", "relayed", "amp:3", "--sdp", as_file(sdp.replace("5004", "6000"), hall.folder / "relay.sdp"), "--wait", 0)
+
+    def alarms():
+        listed = json.loads(plant.ask("status", "--json").stdout).get("alarms", [])
+        return {each["key"]: each for each in listed if each["cause"] in ("feed-clock", "gaps", "loss", "margin")}
+
+    alarm = hall.pace.wait_for(lambda: list(now := alarms()) == ["feed-clock relayed"] and now, 30, alarms)["feed-clock relayed"]
+    assert alarm["severity"] == "failing" and alarm["receivers"] == ["amp"]
+    assert alarm["title"].startswith("The clock of relayed is") and said in alarm["title"]
+    assert "its sender's clock is off show time" in plant.ask("route", "list").stdout
 
 
 @at_real_limits

@@ -1,6 +1,8 @@
 // Alarms by cause, from whole plants in the simulator. The monitor sees only what reaches the controller.
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "alarms/watched.hpp"
 #include "plant/rehearsal.hpp"
 #include "show/identity.hpp"
@@ -261,6 +263,39 @@ TEST(Alarms, LossIsPlacedOnItsOwnCableEvenWhileTheOtherNetworkIsCutAndASenderIsD
   const Night night = watch({"do = 'cut', link = 'field-blue.up'", "do = 'power-off', node = 'box-keys'",
                              "do = 'loss', link = 'foh-red.up', share = 0.03"});
   EXPECT_EQ(night.after(4s).alarms.at(2).title, "Red is losing packets on foh-red.up");
+}
+
+show::Show two_senders_and_one_rack() {
+  return load_show(R"(
+    switch = [{ name = "core" }]
+    grandmaster = [{ name = "gm-{1,2}", switch = "core" }]
+    controller = [{ name = "controller", switch = "core" }]
+    device = [{ name = ["desk", "keys", "amp"], kind = "console", switch = "core" }]
+    stream = [{ name = ["mix", "piano"], from = ["desk", "keys"] }]
+    route = [{ stream = ["mix", "piano"], to = "amp" }])");
+}
+
+std::set<std::string> titles_of_losses(const Night& night) {
+  std::set<std::string> titles;
+  for (const alarms::Assessment& survey : night.surveys) {
+    for (const alarms::Alarm& alarm : survey.alarms) {
+      if (alarm.cause == alarms::Cause::loss) titles.insert(alarm.title);
+    }
+  }
+  return titles;
+}
+
+TEST(Alarms, LossOnBothCablesOfAReceiverBlamesNoSender) {
+  const Night night =
+      watch({"do = 'loss', link = 'amp.*', traffic = 'media', share = 0.05"}, 15s, two_senders_and_one_rack());
+  EXPECT_THAT(titles_of_losses(night),
+              ElementsAre("Blue is losing packets on amp.blue", "Red is losing packets on amp.red"));
+}
+
+TEST(Alarms, ARareLossThatSparesOneStreamDoesNotClearTheReceiversCable) {
+  const Night night =
+      watch({"do = 'loss', link = 'amp.red', traffic = 'media', share = 0.0003"}, 30s, two_senders_and_one_rack());
+  EXPECT_THAT(titles_of_losses(night), AllOf(Not(IsEmpty()), Each(HasSubstr("amp.red"))));
 }
 
 TEST(Alarms, JitterWhosePeaksNearTheWindowIsNoSkew) {

@@ -103,6 +103,8 @@ class RouteLister {
     if (playing == status.playing.end())
       return {Standing::pending, status.time ? "it is switching" : "it has no show time yet"};
     const PerLeg<bool> arriving = playing->arriving;
+    if (!arriving.red && !arriving.blue && status.health.is_off_time(source.stream.id))
+      return {Standing::silent, source.name + kOffTime};
     if (source.stream.dialect && !source.stream.has_two_legs()) {
       if (arriving.red || arriving.blue) return {Standing::unprotected, source.name + " has only one leg"};
       return {Standing::silent, source.name + " is not arriving"};

@@ -26,6 +26,7 @@ class IncidentLog {
   void note_lost(std::uint64_t incidents) { lost_ += incidents; }
   void note_lane_takeovers(std::uint64_t total) { health_.lane_takeovers = total; }
   void note_differing_copy() { ++differing_copies_; }
+  std::vector<media::FeedClock>& wrong_clocks() { return health_.wrong_clocks; }
   LineCheck& line_check() { return health_.line_check; }
 
   bool has_incidents() const { return !incidents_.empty(); }

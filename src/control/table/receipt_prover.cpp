@@ -171,7 +171,9 @@ std::string waits_for(const Table& table, const Receipt& receipt, const Status& 
     const auto playing = std::ranges::upper_bound(status.playing, static_cast<int>(index), {},
                                                   [](const Playing& it) { return it.feed.outputs.end(); });
     const bool plays = playing != status.playing.end() && playing->feed.outputs.first <= index;
-    if (source && outgoing[index].stream() != 0 && reason.first < 4) {
+    if (source && status.health.is_off_time(source->stream.id)) {
+      reason = {5, source->name + kOffTime};
+    } else if (source && outgoing[index].stream() != 0 && reason.first < 4) {
       reason = {4, fmt::format("waiting for {} to arrive on red and blue; the old route plays on", source->name)};
     } else if (plays ? !source || playing->feed.selected() != source->stream.id : source != nullptr) {
       if (reason.first < 3) reason = {3, kSwitching};
