@@ -255,6 +255,9 @@ paths:
       parameters:
         - { name: find, in: query, schema: { type: string }, description: "Part of a label, a stream, or RECEIVER:OUTPUT" }
         - { name: receiver, in: query, schema: { type: string }, description: A name or a pattern }
+        - { name: stream, in: query, schema: { type: string }, description: The whole name of an output's source or backup source }
+        - { name: zone, in: query, schema: { type: string } }
+        - { name: muted, in: query, schema: { type: boolean }, description: "If true, only muted outputs" }
         - { name: output, in: query, schema: { type: integer } }
         - { name: channels, in: query, schema: { type: integer } }
         - { name: limit, in: query, schema: { type: integer } }
@@ -889,13 +892,14 @@ components:
           type: array
           items:
             type: object
-            required: [receiver, outcome, reason, version, from_sample, late, outputs]
+            required: [receiver, outcome, reason, version, from_sample, outputs]
             properties:
               receiver: *text
               outcome: *outcome
               reason: *text
               version: *count
               from_sample: *sample
+              # Left out where it is not known: in the reply to an edit of the show, such as a playback or record command.
               late: &flag { type: boolean }
               outputs:
                 description: Every output that the request set there
@@ -1111,7 +1115,7 @@ components:
       type: object
       properties:
         key: { type: string, description: The same for as long as the cause is }
-        cause: { enum: [cable-cut, switch-down, path-down, zone-down, node-lost, loss, skew, margin, gaps, out-of-place, no-grandmaster, no-backup, backup-source, split-sources, clock-adrift, wrong-time, store, duplicate, not-understood, wrong-key, other-show, disk, round-trip, reference, input, fork, silence, clipping, activation, output] }
+        cause: { enum: [cable-cut, switch-down, path-down, zone-down, node-lost, loss, skew, margin, gaps, out-of-place, no-grandmaster, no-backup, backup-source, split-sources, clock-adrift, wrong-time, store, duplicate, not-understood, wrong-key, other-show, disk, round-trip, reference, input, fork, silence, clipping, activation, output, feed-clock] }
         severity: { enum: [warning, unprotected, failing] }
         title: *text
         effect: *text
@@ -1211,6 +1215,10 @@ components:
           type: array
           description: In the order of the topology's links; bits a second down, then up
           items: &figures { type: array, items: { type: [number, "null"] } }
+        muted:
+          type: object
+          description: By receiver, each run of muted outputs as its first output and its length
+          additionalProperties: { type: array, items: *figures }
         ailing:
           type: array
           description: The routes that are not protected just now
@@ -1232,7 +1240,7 @@ components:
         device: { $ref: "#/components/schemas/Status/properties/devices/items" }
         gaps:
           type: array
-          items: { type: object, properties: { incident: { $ref: "#/components/schemas/Incident" }, length_ms: *number } }
+          items: { type: object, properties: { incident: { $ref: "#/components/schemas/Incident" }, length_ms: *number, channels: *ordinal } }
     Meters:
       type: object
       properties:
