@@ -293,7 +293,9 @@ void KernelLeg::answer_query() {
   });
 }
 
-void KernelLeg::report_quiet_streams() {
+void KernelLeg::report_through_silent_cut() {
+  const bool is_cut = is_silently_cut();
+  if (!std::exchange(was_silently_cut_, is_cut) && !is_cut) return;
   joins_.for_each_quiet([&](wire::Endpoint group, wire::Ipv4 source) {
     if (is_stream(group)) reporter_.add(membership(group, source));
   });

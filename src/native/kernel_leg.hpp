@@ -85,9 +85,10 @@ class KernelLeg {
            ticks_ - heard_in_ > 500ms / kQuietAfter;
   }
 
-  /// To be called every few milliseconds of a silent cut. The switches may have dropped this leg's streams meanwhile,
-  /// and nothing will say when the cut ends.
-  void report_quiet_streams();
+  /// To be called every few milliseconds of a silent cut, in which the switches may drop this leg's streams. It reports
+  /// those that are quiet, and once more afterwards: other traffic may end the silence before any report has got
+  /// through.
+  void report_through_silent_cut();
 
   /// Adds its sockets to `watched`, PTP's event port before its general one.
   void watch(std::vector<pollfd>& watched) const;
@@ -164,6 +165,7 @@ class KernelLeg {
   std::int64_t ticks_ = 0;
   std::int64_t heard_in_ = 0;                    ///< the last tick in which a wanted datagram came from another host
   std::optional<std::int64_t> stream_heard_in_;  ///< the same, for a stream's packet
+  bool was_silently_cut_ = false;
   std::uint32_t checks_in_doubt_ = 0;
   bool has_answered_ = false;  ///< a query, since the last tick
   boost::circular_buffer<AwaitedStamp> awaited_{64};

@@ -333,7 +333,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
       if (tick_due) legs_[leg].tick();
       if (joins_due) legs_[leg].find_local_listeners();
       if (joins_due && !changed) legs_[leg].repeat_silent_joins(may_have_lost_ptp());
-      if (legs_[leg].is_silently_cut()) legs_[leg].report_quiet_streams();
+      legs_[leg].report_through_silent_cut();
     }
     const bool both_up = std::ranges::all_of(
         kLegs, [&](Leg leg) { return legs_[leg].counters().carrier && !legs_[leg].is_silently_cut(); });

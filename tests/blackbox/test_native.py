@@ -284,6 +284,30 @@ def test_a_device_that_hears_nothing_at_all_reports_its_streams_in_any_10_ms(hal
             assert_amp_reports_during(plant, lambda: hall.pace.sleep(0.01))
 
 
+TO_THE_BEACONS = """
+import socket
+out = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+out.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"red")
+out.sendto(b"anything", ("224.0.0.200", 5320))
+"""
+
+
+@at_paces("deadlines")
+def test_a_device_reports_its_streams_once_more_when_other_traffic_ends_its_silence(hall):
+    """No report may have got through between the end of the cut and that traffic."""
+    plant = plant_whose_amp_has_an_igmpv2_kernel(hall)
+    plant.patch("music", "amp", outcome="acknowledged")
+
+    def end_the_silence():
+        assert plant.guest.run(sys.executable, "-c", TO_THE_BEACONS).returncode == 0
+        hall.pace.sleep(0.01)
+
+    with hall.pace.held():
+        hall.pace.send(signal.SIGSTOP, [node.process.pid for node in (plant.box, plant.controller, plant.grandmaster)])
+        hall.pace.sleep(0.7)
+        assert_amp_reports_during(plant, end_the_silence)
+
+
 # Says when three more IGMPv3 reports of the stream's group have left by red, and whether the kernel ever left it.
 AWAIT_REPEATS = """
 import socket
