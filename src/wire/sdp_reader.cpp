@@ -1,10 +1,12 @@
 // Reads a session description. What it does not know it passes over, and what it could not play it refuses.
 #include <boost/algorithm/string/predicate.hpp>
 #include <cmath>
+#include <cstring>
 #include <span>
 #include <utility>
 
 #include "wire/address_text.hpp"
+#include "wire/rtp.hpp"
 #include "wire/sdp.hpp"
 #include "wire/sdp_lines.hpp"
 
@@ -52,6 +54,14 @@ SdpAudio read_audio(const Section& section, const Line& map) {
   if (parts.size() == 3) audio.channels = number_in<std::uint16_t>(map, parts[2], "the channels", 1, 64);
   if (const auto ptime = section.find("a=ptime:")) {
     audio.samples_per_packet = std::lround(48 * decimal_in(*ptime, "the packet time in ms", 0.02, 100));
+    const std::size_t sample_bytes = std::size_t{audio.channels} * audio.bits / 8;
+    const std::size_t room = kMaxDatagramPayload - kRtpHeaderSize;
+    if (const std::size_t bytes = *audio.samples_per_packet * sample_bytes; bytes > room) {
+      ptime->reject(
+          fmt::format("each packet has {} bytes of audio, and one frame holds {}; fragments and jumbo frames are not "
+                      "received, so set the sender to {} samples a packet or fewer",
+                      bytes, room, room / sample_bytes));
+    }
   }
   return audio;
 }
@@ -79,8 +89,7 @@ std::pair<std::uint32_t, std::uint32_t> read_frame_rate(const Section& section, 
   return {whole * 1000, 1001};
 }
 
-SdpVideo read_video(const Section& section, const Line& map, const Line& fmtp) {
-  if (!iequals(map.value, "raw/90000")) map.reject("video must be uncompressed: raw/90000");
+SdpVideo read_video(const Section& section, const Line& fmtp) {
   if (parameter(fmtp, "sampling") != "YCbCr-4:2:2") fmtp.reject("the sampling must be YCbCr-4:2:2");
   if (parameter(fmtp, "interlace")) fmtp.reject("video must be progressive");
   const auto depth = parameter(fmtp, "depth");
@@ -116,12 +125,16 @@ std::optional<SdpPtpClock> read_ptp(const Section& section) {
   if (std::ranges::any_of(parts, [](std::string_view part) { return iequals(part, "traceable"); }))
     return SdpPtpClock{};
 
-  std::string digits(parts.size() < 2 ? "" : parts[1]);
-  std::erase(digits, '-');
+  // Gear parts the identity's bytes with dashes, as it should, or with spaces, dots or colons.
+  std::string digits;
+  std::size_t part = 1;
+  for (; part < parts.size() && digits.size() < 16; ++part)
+    std::ranges::copy_if(parts[part], std::back_inserter(digits), [](char it) { return !std::strchr("-. ", it); });
   SdpPtpClock clock{whole_number<std::uint64_t>(digits, 16)};
   if (digits.size() != 16 || !clock.grandmaster) line->reject("write the grandmaster as 00-11-22-FF-FE-33-44-55");
-  if (parts.size() > 2 && !parts[2].starts_with("domain-name=")) {
-    clock.domain = number_in<std::uint8_t>(*line, parts[2].substr(parts[2].find('=') + 1), "the domain", 0, 255);
+  if (part < parts.size() && !parts[part].starts_with("domain-name=")) {
+    const std::string_view domain = sdp::trimmed(parts[part].substr(parts[part].find('=') + 1));
+    clock.domain = number_in<std::uint8_t>(*line, domain, "the domain", 0, 255);
   }
   return clock;
 }
@@ -203,7 +216,9 @@ SdpMedia read_format(const Section& section, bool is_audio, std::string_view pay
   if (is_audio) {
     media.format = read_audio(section, map);
   } else {
-    media.format = read_video(section, map, about_it("fmtp"));
+    if (iequals(before(map.value, '/'), "smpte291")) map.reject("ancillary data (ST 2110-40) cannot be played");
+    if (!iequals(map.value, "raw/90000")) map.reject("video must be uncompressed: raw/90000");
+    media.format = read_video(section, about_it("fmtp"));
   }
   return media;
 }

@@ -74,7 +74,9 @@ TEST(Sdp, ASectionsClocksOverrideTheSessionsAndASourcesOverrideBoth) {
 }
 
 TEST(Sdp, ALongPacketTimeIsWrittenToTheSample) {
-  EXPECT_THAT(write_sdp(desk("", "a=ptime:10.125").value()), HasSubstr("a=ptime:10.125\r"));
+  const std::string mono =
+      with(write_sdp(desk("", "a=ptime:1").value()), "48000/2\r\na=ptime:1", "48000/1\r\na=ptime:10.125");
+  EXPECT_THAT(write_sdp(parse_sdp(mono).value()), HasSubstr("a=ptime:10.125\r"));
 }
 
 TEST(Sdp, EveryFormOfAPtpClockIsRead) {
@@ -83,6 +85,16 @@ TEST(Sdp, EveryFormOfAPtpClockIsRead) {
         "ptp=IEEE1588-2008:00-11-22-ff-fe-33-44-55:domain-nmbr=3",
         "ptp=IEEE1588-2002:00-11-22-FF-FE-33-44-55:domain-name=_DFLT", "gps\na=ts-refclk:ptp=IEEE1588-2019:traceable"})
     EXPECT_TRUE(desk("", "a=ts-refclk:" + clock).value().media.ptp) << clock;
+}
+
+TEST(Sdp, AGrandmasterIsReadHoweverItsBytesAreParted) {
+  for (const std::string identity :
+       {"00 11 22 FF FE 33 44 55", "00:11:22:ff:fe:33:44:55", "001122.fffe.334455", "001122FFFE334455"}) {
+    const Result<Sdp> sdp = desk("", "a=ts-refclk:ptp=IEEE1588-2008:" + identity + ":127");
+    ASSERT_TRUE(sdp) << sdp.error().message;
+    EXPECT_EQ(sdp->media.ptp, (SdpPtpClock{0x0011'22ff'fe33'4455, 127}));
+  }
+  EXPECT_FALSE(desk("", "a=ts-refclk:ptp=IEEE1588-2008:00 11 22 FF FE 33 44"));
 }
 
 TEST(Sdp, TwoSourcesOfOneGroupAreTwoLegs) {
@@ -150,6 +162,10 @@ TEST(Sdp, WhatCannotBePlayedIsRefusedWithItsLine) {
       {with(kTwoLegs, "/64", "/65"), "the channels must be from 1 to 64"},
       {with(kTwoLegs, "/64", "/8"), "the two legs must have one format"},
       {with(kTwoLegs, "0.125", "nan"), "the packet time"},
+      {with(kTwoLegs, "0.125", "0.25"), "has 2304 bytes of audio, and one frame holds 1460"},
+      {with(kTwoLegs, "0.125", "0.167"), "7 samples a packet or fewer"},
+      {with(with(kCamera, "raw/90000", "smpte291/90000"), "a=fmtp", "a=other"), "ancillary data (ST 2110-40)"},
+      {with(with(kCamera, "raw/90000", "H264/90000"), "a=fmtp", "a=other"), "video must be uncompressed"},
       {with(kTwoLegs, "239.1.0.1/32", "10.1.0.9"), "give an IPv4 multicast group"},
       {with(kTwoLegs, "incl", "excl"), "include one sender"},
       {with(kTwoLegs, "direct=0", "direct=4294967296"), "the offset must be"},
