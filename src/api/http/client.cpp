@@ -34,6 +34,10 @@ class Client::Connection {
     if (tls_)
       tls_->set_verify_callback(asio::ssl::host_name_verification(address.is_any() ? "127.0.0.1" : address.host));
     wire_.emplace(tcp::socket(context_), tls_ ? &*tls_ : nullptr);
+    // A front may pick its certificate by this name, which must not be an address (RFC 6066, 3).
+    error_code is_a_name;
+    asio::ip::make_address(address.host, is_a_name);
+    if (tls_ && is_a_name) SSL_set_tlsext_host_name(wire_->secure->native_handle(), address.host.c_str());
   }
 
   Response send(const Request& request, Duration timeout, const std::function<bool()>& keeps_waiting) {
