@@ -22,6 +22,8 @@ void PlanArguments::declare(CLI::App& options) {
 Result<show::Show> PlanArguments::load() const {
   Result<show::Show> loaded = show::load_show(show, reading);
   if (!loaded) return loaded;
+  if (loaded->name.find_first_not_of(' ') == std::string::npos)
+    return fail("{}: the show's `name` is empty; give it one, or remove that line to use the file's", show);
   show::Show on_real_gear = *loaded;
   on_real_gear.any_address = true;
   show::assign_identities(on_real_gear);

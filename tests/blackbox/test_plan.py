@@ -37,6 +37,12 @@ def test_six_thousand_devices_plan_the_same_compact_and_listed(sites, tmp_path):
     assert json.loads(plan(tmp_path / "listed.toml", "--json").stdout) == compact
 
 
+def test_a_show_with_an_empty_name_is_refused(tmp_path):
+    (show := tmp_path / "show.toml").write_text(f'name = ""{SITES}')
+    done = subprocess.run([CORVANE, "plan", show], capture_output=True, text=True)
+    assert done.returncode == 2 and "`name` is empty" in done.stderr
+
+
 def test_a_small_machine_is_warned(sites):
     one_core = {min(os.sched_getaffinity(0))}
     assert "this machine gives it 1." in plan(sites, preexec_fn=lambda: os.sched_setaffinity(0, one_core)).stderr
