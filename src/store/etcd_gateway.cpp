@@ -123,9 +123,9 @@ tl::expected<Json, EtcdGateway::Failure> EtcdGateway::ask(http::Client& member, 
   Json reply = response ? Json::parse(response->body, nullptr, false) : Json();
   if (response && response->status == 200 && reply.is_object() && !reply.contains("error")) return reply;
   if (!response) return tl::unexpected(Failure{"etcd at " + response.error().message});
-  // A streaming method, such as a lease's renewal, nests its error.
+  // A streaming method, such as a lease's renewal, nests its error. Only etcd 3.4 repeats the message as "error".
   const bool nested = reply.contains("error") && reply["error"].is_object();
-  std::string why = nested ? text_in(reply["error"], "message") : text_in(reply, "error");
+  std::string why = text_in(nested ? reply["error"] : reply, "message");
   if (why.empty()) why = "that is not etcd's JSON gateway";
   return tl::unexpected(
       Failure{fmt::format("etcd at {}: {}", member.address().authority(), why), is_refusal(number_in(reply, "code"))});

@@ -52,7 +52,8 @@ class Relay:
             while data := source.recv(65536):
                 while parties & self.cluster.cut or self.cluster.delays(parties, data):
                     time.sleep(0.01)
-                sink.sendall(data)
+                # etcd 3.5 gives its reason only as "message", so nothing may depend on 3.4's copy of it.
+                sink.sendall(data.replace(b'{"error":"', b'{"other":"'))
         time.sleep(linger)
         with contextlib.suppress(OSError):
             sink.shutdown(socket.SHUT_RDWR)
