@@ -34,6 +34,16 @@ def test_systemd_rates_each_unit_3_or_better(role):
     assert "Unknown" not in rated.stderr and "Failed" not in rated.stderr, rated.stderr
 
 
+def test_each_group_of_devices_that_a_unit_allows_has_its_module_loaded_first():
+    """systemd ignores a group that the kernel does not list yet."""
+    modules = {"ptp": "ptp", "alsa": "snd"}
+    units = [file.read_text() for file in (REPOSITORY / "deploy").rglob("*") if file.is_file()]
+    allowed = [(group, unit) for unit in units for group in re.findall(r"(?m)^DeviceAllow=char-(\w+)", unit)]
+    assert {group for group, _ in allowed} == set(modules)
+    for group, unit in allowed:
+        assert set(re.findall(rf"(?m)^(\w+)=.*modprobe@{modules[group]}\.service", unit)) == {"Wants", "After"}
+
+
 class Service:
     """Given what the unit gives it."""
 
