@@ -34,6 +34,7 @@ Result<venue::Settings> settings_of(const Arguments& arguments) {
   const wire::Marks marks = show->marks();
   settings.marks = {marks.timing, marks.control, marks.audio, marks.video};
   if (!arguments.show.empty()) settings.show = show->timing;
+  settings.groups = show->groups.value_or(show::kUsualGroups);
   return settings;
 }
 

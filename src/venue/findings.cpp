@@ -52,13 +52,31 @@ Finding judge_snooping(const Observations& seen, const Settings& /*settings*/) {
   }
   if (multicast.unregistered_arrives) {
     return {warning, "a group that nobody has joined is flooded",
-            "Ask that unregistered multicast is dropped. Else every stream that is not patched reaches every port."};
+            "Ask that unregistered multicast is dropped, except in 224.0.0.0/24. Else every stream that is not patched "
+            "reaches every port."};
   }
   if (multicast.arrives_after_leave) {
     return {warning, "a group still arrives 5 s after it was left",
             "Ask for fast leave on the hosts' ports. Else old streams load a link after a changeover."};
   }
   return {pass, "multicast goes only where it is joined, and stops when it is left"};
+}
+
+Finding judge_paths(const Observations& seen, const Settings& /*settings*/) {
+  if (!seen.blocked_paths) return without_responder(seen);
+  if (seen.blocked_paths->empty()) return {pass, "beacons, votes, control and streams pass, both ways"};
+  Finding finding{warning, "", "Ask that these pass between all ports."};
+  std::vector<std::string> blocked;
+  bool is_link_local = false;
+  for (const PlantPath& path : *seen.blocked_paths) {
+    blocked.push_back(path.text());
+    if (path.need != PlantPath::Need::for_announcements) finding.verdict = fail;
+    is_link_local |= path.to.address.bits >> 8 == wire::Ipv4::of(224, 0, 0, 0).bits >> 8;
+  }
+  finding.found = fmt::format("nothing gets through to {}", fmt::join(blocked, ", "));
+  if (is_link_local)
+    finding.advice += " A switch that drops unregistered multicast must still flood the link-local 224.0.0.0/24.";
+  return finding;
 }
 
 Finding judge_marks(const Observations& seen, const Settings& settings) {
@@ -156,13 +174,11 @@ Finding without_responder(const Observations& seen) {
 
 std::vector<Finding> judge(const PerLeg<Observations>& seen, const Settings& settings) {
   using Judge = Finding (*)(const Observations&, const Settings&);
-  constexpr std::pair<const char*, Judge> kChecks[] = {{"link", judge_link},
-                                                       {"querier", judge_querier},
-                                                       {"snooping", judge_snooping},
-                                                       {"dscp", judge_marks},
-                                                       {"priority", judge_priority},
-                                                       {"ptp", judge_ptp},
-                                                       {"grandmasters", judge_grandmasters}};
+  constexpr std::pair<const char*, Judge> kChecks[] = {
+      {"link", judge_link},         {"querier", judge_querier},
+      {"snooping", judge_snooping}, {"paths", judge_paths},
+      {"dscp", judge_marks},        {"priority", judge_priority},
+      {"ptp", judge_ptp},           {"grandmasters", judge_grandmasters}};
   std::vector<Finding> findings{judge_separation(seen)};
   findings.back().check = "separation";
   for (const auto& [check, judge_one] : kChecks) {

@@ -68,7 +68,7 @@ void overhear(Bytes frame, Observations& seen) {
   // No checksum is looked at, because a sender on a virtual cable leaves it unfinished.
   const std::optional<wire::Datagram> datagram = wire::peek_udp(frame);
   if (!datagram) return overhear_igmp(frame, seen);
-  if (datagram->destination.port != kProbePort) overhear_ptp(datagram->payload, seen);
+  if (!Message::parse(datagram->payload)) overhear_ptp(datagram->payload, seen);
 }
 
 std::uint8_t free_domain(const Observations& seen, std::uint8_t domain) {

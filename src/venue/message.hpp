@@ -23,7 +23,8 @@ struct Message {
     probe,  ///< is answered by `heard`
     heard,
     heard_ptp,   ///< the answer to a test's Sync or Follow_Up
-    send_probe,  ///< is answered by a probe to the test group `group`
+    send_probe,  ///< is answered by a probe to `to`, or to the tester's own address if that is no group
+    join,        ///< has the responder join the group `to` in place of the last
     send_sync,   ///< is answered by a Sync in the domain `group`
     send_follow_up
   };
@@ -35,13 +36,15 @@ struct Message {
   std::uint8_t dscp = 0;       ///< of a probe, as it was sent; of `heard`, as the probe arrived
   std::uint8_t corrected = 0;  ///< of `heard_ptp`: its correctionField had been changed
   Leg sent_on = Leg::red;      ///< as the sender of this message names its interfaces
+  wire::Endpoint to{};
 
-  static constexpr std::uint32_t kMagic = 0x43564e32;  // "CVN2"
-  static constexpr std::size_t kSize = 18;
+  static constexpr std::uint32_t kMagic = 0x43564e33;  // "CVN3"
+  static constexpr std::size_t kSize = 24;
 
   /// The rest of `room` stays as it is, as padding.
   void write(MutableBytes room) const {
-    ByteWriter{room}(kMagic, kind, session, tag, group, dscp, corrected, static_cast<std::uint8_t>(sent_on));
+    ByteWriter{room}(kMagic, kind, session, tag, group, dscp, corrected, static_cast<std::uint8_t>(sent_on),
+                     to.address.bits, to.port);
   }
 
   std::array<std::uint8_t, kSize> bytes() const {
@@ -55,7 +58,7 @@ struct Message {
     std::uint32_t magic = 0;
     std::uint8_t leg = 0;
     Message it;
-    in(magic, it.kind, it.session, it.tag, it.group, it.dscp, it.corrected, leg);
+    in(magic, it.kind, it.session, it.tag, it.group, it.dscp, it.corrected, leg, it.to.address.bits, it.to.port);
     if (!in.ok() || magic != kMagic || it.kind > Kind::send_follow_up || it.dscp > 63 || leg > 1) return std::nullopt;
     it.sent_on = static_cast<Leg>(leg);
     return it;

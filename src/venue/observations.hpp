@@ -9,7 +9,9 @@
 
 #include "base/ids.hpp"
 #include "base/time.hpp"
+#include "show/addresses.hpp"
 #include "timing/profile.hpp"
+#include "venue/plant_paths.hpp"
 #include "wire/ethernet.hpp"
 #include "wire/ptp.hpp"
 
@@ -24,6 +26,7 @@ struct Settings {
   int load_mbit = 0;               ///< zero for no load test
   std::array<std::uint8_t, kClasses> marks{};
   std::optional<timing::Profile> show{};  ///< if one is given
+  PerLeg<wire::Ipv4> groups = show::kUsualGroups;
 
   std::uint8_t domain() const { return show ? show->domain : 0; }
   bool is_stock() const { return show && show->election == timing::ElectionKind::stock; }
@@ -82,6 +85,7 @@ struct Observations {
   std::optional<Multicast> multicast;
   std::optional<std::array<std::set<std::uint8_t>, kClasses>> marks;  ///< with which each class arrived, either way
   std::optional<PtpPassage> ptp_passage;
+  std::optional<std::vector<PlantPath>> blocked_paths;  ///< one way or both
   std::optional<std::array<Probes, kClasses>> under_load;
   bool show_runs = false;  ///< one of our clocks is heard, here or on the other network
 };

@@ -7,6 +7,7 @@
 #include <sys/ioctl.h>
 
 #include "native/host_clock.hpp"
+#include "venue/message.hpp"
 #include "wire/frame.hpp"
 #include "wire/ptp.hpp"
 
@@ -23,18 +24,19 @@ bool attach_filter(const Descriptor& socket) {
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kHasVlanTag),
       BPF_JUMP(BPF_JMP | BPF_JEQ, 0, 2, 0),
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, kVlanTag),
-      BPF_JUMP(BPF_JMP | BPF_JSET, 0xfff, 12, 0),
+      BPF_JUMP(BPF_JMP | BPF_JSET, 0xfff, 13, 0),
       BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 12),  // the EtherType
-      BPF_JUMP(BPF_JMP | BPF_JEQ, kEtherTypePtp, 9, 0),
-      BPF_JUMP(BPF_JMP | BPF_JEQ, kEtherTypeLldp, 8, 0),
-      BPF_JUMP(BPF_JMP | BPF_JEQ, wire::kEtherTypeIpv4, 0, 8),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, kEtherTypePtp, 10, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, kEtherTypeLldp, 9, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, wire::kEtherTypeIpv4, 0, 9),
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 23),  // the IP protocol
-      BPF_JUMP(BPF_JMP | BPF_JEQ, IPPROTO_IGMP, 5, 0),
-      BPF_JUMP(BPF_JMP | BPF_JEQ, IPPROTO_UDP, 0, 5),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, IPPROTO_IGMP, 6, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, IPPROTO_UDP, 0, 6),
       BPF_STMT(BPF_LD | BPF_H | BPF_ABS, 36),  // the destination port
-      BPF_JUMP(BPF_JMP | BPF_JEQ, kProbePort, 2, 0),
-      BPF_JUMP(BPF_JMP | BPF_JEQ, wire::ptp::kEventPort, 1, 0),
-      BPF_JUMP(BPF_JMP | BPF_JEQ, wire::ptp::kGeneralPort, 0, 1),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, wire::ptp::kEventPort, 3, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, wire::ptp::kGeneralPort, 2, 0),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, wire::kUdpFrameOverhead),
+      BPF_JUMP(BPF_JMP | BPF_JEQ, Message::kMagic, 0, 1),
       BPF_STMT(BPF_RET, wire::kMaxFrameSize),
       BPF_STMT(BPF_RET, 0),
   };

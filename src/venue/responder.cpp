@@ -10,6 +10,11 @@ namespace {
 
 using enum Message::Kind;
 
+struct Joined {
+  wire::Ipv4 group;
+  Descriptor membership;
+};
+
 /// A transparent clock may have passed it on from its own address, so the answer goes to everybody.
 void answer_ptp(const ProbePort& port, Leg leg, const wire::Datagram& datagram) {
   const std::optional<wire::ptp::Message> ptp = wire::ptp::parse(datagram.payload);
@@ -22,13 +27,12 @@ void answer_ptp(const ProbePort& port, Leg leg, const wire::Datagram& datagram) 
   port.send(Station::everybody(), kProbePort, 0, answer.bytes());
 }
 
-void answer_frame(const ProbePort& port, Leg leg, Bytes frame, Observations& seen) {
+void answer_frame(const ProbePort& port, Leg leg, Bytes frame, Observations& seen, Joined& joined) {
   overhear(frame, seen);
   const std::optional<wire::Datagram> datagram = wire::peek_udp(frame);
   if (!datagram || source_mac(frame).is_group()) return;
-  if (datagram->destination.port != kProbePort) return answer_ptp(port, leg, *datagram);
   const std::optional<Message> asked = Message::parse(datagram->payload);
-  if (!asked) return;
+  if (!asked) return answer_ptp(port, leg, *datagram);
   const Station asker{source_mac(frame), datagram->source.address};
   Message answer{.session = asked->session, .tag = asked->tag, .sent_on = leg};
   if (asked->kind == hello) {
@@ -40,7 +44,11 @@ void answer_frame(const ProbePort& port, Leg leg, Bytes frame, Observations& see
     port.send(asker, kProbePort, asked->dscp, answer.bytes());
   } else if (asked->kind == send_probe) {
     answer.kind = probe;
-    port.send(Station::group(test_group(asked->group)), kProbePort, 0, answer.bytes());
+    const auto [address, udp_port] = asked->to;
+    port.send(address.is_multicast() ? Station::group(address) : asker, udp_port, 0, answer.bytes());
+  } else if (asked->kind == join && asked->to.address != joined.group) {
+    if (Result<Descriptor> membership = port.join(asked->to.address))
+      joined = {asked->to.address, std::move(*membership)};
   } else if (asked->kind == send_sync || asked->kind == send_follow_up) {
     Message order = *asked;
     order.group = free_domain(seen, static_cast<std::uint8_t>(order.group));
@@ -52,8 +60,10 @@ void answer_frame(const ProbePort& port, Leg leg, Bytes frame, Observations& see
 
 void respond(PerLeg<ProbePort>& ports, const std::function<bool()>& stop) {
   PerLeg<Observations> seen;
+  PerLeg<Joined> joined;
   while (!stop())
-    receive_for(ports, 100ms, [&](Leg leg, Bytes frame) { answer_frame(ports[leg], leg, frame, seen[leg]); });
+    receive_for(ports, 100ms,
+                [&](Leg leg, Bytes frame) { answer_frame(ports[leg], leg, frame, seen[leg], joined[leg]); });
 }
 
 }  // namespace corvane::venue

@@ -39,6 +39,7 @@ class Tester {
       if (const Result<> tried = try_multicast(leg); !tried) return tl::unexpected(tried.error());
       try_marks(leg);
       try_ptp(leg);
+      if (const Result<> tried = try_paths(leg); !tried) return tl::unexpected(tried.error());
     }
     seen_.red.show_runs = seen_.blue.show_runs = seen_.red.show_runs || seen_.blue.show_runs;
     for (const Leg leg : kLegs) {
@@ -75,7 +76,7 @@ class Tester {
   Result<> try_multicast(Leg leg) {
     // A group of its own for each network, in case the two are joined.
     const auto group = static_cast<std::uint16_t>((session_ & 0xfffc) | port_of(leg) << 1);
-    const Message request{.kind = send_probe, .group = group};
+    const Message request{.kind = send_probe, .to = {test_group(group), kProbePort}};
     Result<Descriptor> membership = ports_[leg].join(test_group(group));
     if (!membership) return tl::unexpected(membership.error());
     Multicast found;
@@ -92,6 +93,36 @@ class Tester {
       found.arrives_after_leave = is_answered(leg, responders_[leg], request, 2);
     if (responders_[leg]) seen_[leg].multicast = found;
     return {};
+  }
+
+  Result<> try_paths(Leg leg) {
+    std::vector<PlantPath> blocked;
+    for (const PlantPath& path : plant_paths(settings_.groups[leg])) {
+      if (path.need == PlantPath::Need::without_ptp_switches && passage(leg) != PtpPassage::unchanged) continue;
+      // A running controller would list the probe as an announcement that it had refused.
+      if (path.need == PlantPath::Need::for_announcements && seen_[leg].show_runs) continue;
+      const Result<bool> is_open = passes_both_ways(leg, path.to);
+      if (!is_open) return tl::unexpected(is_open.error());
+      if (!*is_open) blocked.push_back(path);
+    }
+    if (responders_[leg]) seen_[leg].blocked_paths = std::move(blocked);
+    return {};
+  }
+
+  Result<bool> passes_both_ways(Leg leg, wire::Endpoint to) {
+    const bool is_group = to.address.is_multicast();
+    const Result<Descriptor> membership = is_group ? ports_[leg].join(to.address) : Descriptor();
+    if (!membership) return tl::unexpected(membership.error());
+    const Message outward{.kind = probe, .tag = take_tags(1)};
+    const Message inward{.kind = send_probe, .tag = take_tags(1), .to = to};
+    const auto has_passed = [&] { return answers_[outward.tag].count > 0 && answers_[inward.tag].count > 0; };
+    for (Duration waited{}; waited < kJoinTakes && responders_[leg] && !has_passed(); waited += kRound) {
+      if (is_group) send(leg, *responders_[leg], {.kind = join, .tag = take_tags(1), .to = to});
+      send(leg, is_group ? Station::group(to.address) : *responders_[leg], outward, to.port);
+      send(leg, *responders_[leg], inward);
+      catch_up(leg);
+    }
+    return has_passed();
   }
 
   void try_marks(Leg leg) {
@@ -196,18 +227,17 @@ class Tester {
 
   std::uint32_t take_tags(std::uint32_t count) { return std::exchange(next_tag_, next_tag_ + count); }
 
-  void send(Leg leg, Station to, Message message) {
+  void send(Leg leg, Station to, Message message, std::uint16_t udp_port = kProbePort) {
     message.session = session_;
     message.sent_on = leg;
-    ports_[leg].send(to, kProbePort, message.dscp, message.bytes());
+    ports_[leg].send(to, udp_port, message.dscp, message.bytes());
   }
 
   void wait(Duration span) {
     receive_for(ports_, span, [this](Leg leg, Bytes frame) {
       overhear(frame, seen_[leg]);
       const std::optional<wire::Datagram> datagram = wire::peek_udp(frame);
-      const auto message =
-          datagram && datagram->destination.port == kProbePort ? Message::parse(datagram->payload) : std::nullopt;
+      const auto message = datagram ? Message::parse(datagram->payload) : std::nullopt;
       if (message && message->session == session_)
         take(leg, {source_mac(frame), datagram->source.address}, datagram->dscp, *message);
       const auto ptp = datagram && !message ? wire::ptp::parse(datagram->payload) : std::nullopt;

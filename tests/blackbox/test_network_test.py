@@ -115,6 +115,33 @@ def test_filtered_multicast_flooded_unregistered_groups_and_a_shared_switch_are_
     found.assert_is("separation", None, "warning", "one switch serves both")
 
 
+def test_a_switch_that_drops_link_local_groups_as_unregistered_fails_and_one_that_drops_sap_warns(site):
+    site.hall.ip(*(f"link set dev {end}-red type bridge_slave mcast_flood off" for end in ("near", "far")))
+    site.filter("blue", "iifname far-blue udp dport 9875 drop")
+    site.respond()
+    found = site.test()
+    assert found.code == 1
+    found.assert_is("paths", "red", "fail", "to 224.0.0.200 port 5320 (beacons), 224.0.0.200 port 5321 (votes)")
+    assert "224.0.0.0/24" in found["paths", "red"]["advice"]
+    found.assert_is("paths", "blue", "warning", "to 239.255.255.255 port 9875 (SAP), 224.2.127.254 port 9875")
+
+
+@pytest.mark.parametrize("red, blue", [
+    (("ip daddr 239.31.0.0/16", "239.31.255.255 port 5004"), ("iifname near-blue udp dport 5004", "239.32.255.255 port 5004")),
+    (("iifname far-red meta pkttype != multicast udp dport 5320", "unicast port 5320"), ("udp dport 5321", "224.0.0.200 port 5321")),
+])
+def test_a_group_or_a_port_of_the_show_that_is_blocked_even_one_way_is_named(site, tmp_path, red, blue):
+    show = tmp_path / "show.toml"
+    show.write_text(f'{SHOW.read_text()}\n[groups]\nred = "239.31.0.0/16"\nblue = "239.32.0.0/16"\n')
+    for leg, (rule, _) in zip(LEGS, (red, blue)):
+        site.filter(leg, f"{rule} drop")
+    site.respond()
+    found = site.test("--show", show)
+    for leg, (_, path) in zip(LEGS, (red, blue)):
+        found.assert_is("paths", leg, "fail", f"nothing gets through to {path}")
+        assert "," not in found["paths", leg]["found"]
+
+
 def test_ptp_fails_if_either_of_its_two_ports_is_blocked(site):
     site.filter("red", "udp dport 319 drop")
     site.filter("blue", "udp dport 320 drop")
