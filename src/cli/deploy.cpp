@@ -15,6 +15,7 @@ struct Arguments {
   PlanArguments show;
   std::filesystem::path machines;
   std::filesystem::path out;
+  bool is_first = false;
 };
 
 Exit print_next_steps(const deploy::Deployment& deployment, const std::filesystem::path& out) {
@@ -42,12 +43,14 @@ Action declare_deploy(CLI::App& options) {
   options.add_option("--out", given->out, "A new folder, or that of an earlier deployment")
       ->type_name("DIR")
       ->required();
+  options.add_flag("--first", given->is_first, "The keys that are in --out have never been deployed");
   declare_show_options(options, given->show.reading);
   return [given] {
     return given->show.load().and_then([&](const show::Show& show) {
       return show::load_machines(given->machines)
-          .and_then(
-              [&](const show::Machines& machines) { return deploy::write_deployment(show, machines, given->out); })
+          .and_then([&](const show::Machines& machines) {
+            return deploy::write_deployment(show, machines, given->out, given->is_first);
+          })
           .map([&](const deploy::Deployment& deployment) { return print_next_steps(deployment, given->out); });
     });
   };

@@ -25,6 +25,7 @@ case $host in
 esac
 files=${CREDENTIALS_DIRECTORY:-$(dirname "$0")}
 authority=$files/authority.crt certificate=$files/machine.crt key=$files/machine.key
+settled=$STATE_DIRECTORY/votes-over-tls
 
 request() { curl -q -fs --http1.1 --connect-timeout 1 -m 10 --noproxy '*' --cacert "$authority" --cert "$certificate" --key "$key" "$@"; }
 ask() { request -d "$3" "https://$1:$port/v3/$2"; } # HOST METHOD BODY
@@ -56,7 +57,8 @@ announce_empty_disk() {
     --peer-client-cert-auth --peer-trusted-ca-file "$authority" --peer-cert-file "$certificate" --peer-key-file "$key"
 }
 # The peer port answers this with no quorum too.
-members_at() { request "https://$1:$peer_port/members" | tr -d ' ' | tr '{' '\n' | grep peerURLs; }
+members_in() { request "$@" | tr -d ' ' | tr '{' '\n' | grep peerURLs; }
+members_at() { members_in "https://$1:$peer_port/members"; }
 own_entry_at() { members_at "$1" | grep -F "//$host:$peer_port\""; }
 
 # A member has a name from the founding or from its first start, and client addresses from its first start.
@@ -67,12 +69,13 @@ is_new_to_all() {
   done
 }
 
-# Only a quorum can change the members, and the new one has an id that has cast no vote.
+# Only a quorum can change the members, and the new one has an id that has cast no vote. It joins as a learner, so that
+# the quorum does not depend on a member that has yet to start. etcd takes one learner at a time.
 join_through() {
   if id=$(own_entry_at "$1" | grep clientURLs | grep -o '"id":[0-9]*'); then
     ask "$1" cluster/member/remove "{\"ID\":\"${id#*:}\"}" >/dev/null || return 1
   fi
-  ask "$1" cluster/member/add "{\"peerURLs\":[\"https://$host:$peer_port\"]}" >/dev/null
+  ask "$1" cluster/member/add "{\"peerURLs\":[\"https://$host:$peer_port\"],\"isLearner\":true}" >/dev/null
   listed=$(members_at "$1") && echo "$listed" | grep -F "//$host:$peer_port\"" | grep -qv '"name"' || return 1
   members=$(echo "$listed" | sed 's/.*"id":\([0-9]*\).*"peerURLs":\["\([^"]*\)".*/\1=\2/' |
     sed "\\|//$host:|s/^[0-9]*/$name/" | paste -sd,)
@@ -93,6 +96,7 @@ may_start() {
 # An empty member that voted under its old id could elect one that lacks what was acknowledged.
 if [ ! -d "$STATE_DIRECTORY/member/wal" ]; then
   need_curl
+  rm -f "$settled"
   echo "this member has no data, so it waits for the other two" >&2
   announce_empty_disk &
   trap 'kill $!; wait; exit' INT TERM HUP
@@ -105,26 +109,37 @@ if [ ! -d "$STATE_DIRECTORY/member/wal" ]; then
   rm -rf "$STATE_DIRECTORY/scratch"
 fi
 
-# The members keep each other's addresses in their data. So a member whose data is from before TLS meets its peers in
-# plain HTTP until most of them have saved its new address, and then starts again.
-has_saved() { grep -qsaF "\"peerURLs\":[\"$1://$host:$peer_port\"]" "$STATE_DIRECTORY/member/snap/db"; }
-ask_for_tls() {
-  id=$(ask_own maintenance/status '{}' | sed -n 's/.*"member_id": *"\([0-9]*\)".*/\1/p')
-  [ "$id" ] && ask_own cluster/member/update "{\"ID\":\"$id\",\"peerURLs\":[\"https://$host:$peer_port\"]}" >/dev/null
-}
-if has_saved http && ! has_saved https; then
-  need_curl
-  echo "this member's peer port is open to anyone until a second member runs" >&2
-  become_member http "$@" &
-  trap 'kill $!; wait; exit' INT TERM HUP
-  while sleep 1 && ! has_saved https; do
-    kill -0 $!
-    ask_for_tls || true
-  done
+[ ! -e "$settled" ] || become_member https "$@"
+
+# Until it is known to vote over TLS, the member runs as a child, and is asked again and again how it is listed.
+need_curl
+trap 'kill $!; wait; exit' INT TERM HUP
+scheme=https misses=0
+become_member $scheme "$@" &
+while sleep 0.25 && kill -0 $!; do
+  entry=$(members_in --connect-to "::$own:" "$scheme://$host:$peer_port/members" | grep -F "//$host:$peer_port\"") || continue
+  id=$(echo "$entry" | sed 's/.*"id":\([0-9]*\).*/\1/') wanted=https
+  case $entry in
+    *'"http://'*)
+      # The members keep each other's addresses in their data, and this one's is from before TLS. Only a quorum can
+      # change that, and if it reaches none, its peers must be able to call it in plain HTTP.
+      ask_own cluster/member/update "{\"ID\":\"$id\",\"peerURLs\":[\"https://$host:$peer_port\"]}" >/dev/null || misses=$((misses + 1))
+      [ $misses -lt 3 ] || wanted=http ;;
+    *'"isLearner":true'*)
+      for peer in $peers; do ask "$peer" cluster/member/promote "{\"ID\":\"$id\"}" >/dev/null && break; done ;;
+    *)
+      # It serves clients only after it has replayed its log, so the entry may be out of date until then.
+      if [ "${serves-}" ] && [ $scheme = https ]; then : >"$settled"; break; fi
+      ! ask_own maintenance/status '{}' >/dev/null || serves=yes ;;
+  esac
+  [ $wanted != $scheme ] || continue
+  [ $wanted = https ] || echo "this member's peer port is open to anyone until a second member runs" >&2
   kill $!
   wait
-fi
-become_member https "$@"
+  scheme=$wanted
+  become_member $scheme "$@" &
+done
+wait $!
 )sh";
 
 }  // namespace

@@ -35,7 +35,7 @@ Result<> check_names(const show::Show& show, const show::Machines& machines) {
 }
 
 /// An empty index, for a folder that holds at most the keys, tokens and authority to use.
-Result<Json> earlier_index(const fs::path& out) {
+Result<Json> earlier_index(const fs::path& out, bool is_first) {
   if (fs::exists(out / kIndex)) return Json::parse(std::ifstream(out / kIndex));
   const auto is_foreign = [](const fs::path& it) {
     return it.filename() != kKeys && it.filename() != kTokens && it.stem() != kAuthority;
@@ -43,12 +43,20 @@ Result<Json> earlier_index(const fs::path& out) {
   if (fs::exists(out) && std::any_of(fs::directory_iterator(out), {}, is_foreign)) {
     return fail("{} holds other files; choose a new folder", out.string());
   }
+  if (fs::exists(out / kKeys) && !is_first) {
+    return fail(
+        "{} has a plant's keys but no {}, which says which box has had which name; use that plant's whole folder, or "
+        "add --first if these keys have never been deployed",
+        out.string(), kIndex);
+  }
   return Json{{"machines", Json::array()}};
 }
 
 auto damaged_index(const fs::path& out) {
-  return fail("{} is damaged; move show.key, tokens and authority.* to a new folder, and use that",
-              (out / kIndex).string());
+  return fail(
+      "{} is damaged; put back a copy, or if no node was ever renamed, move show.key, tokens and authority.* to a new "
+      "folder and use that with --first",
+      (out / kIndex).string());
 }
 
 using Names = std::vector<std::string>;
@@ -275,8 +283,9 @@ Result<> write_machine(const Deployment& deployment, show::MachineId machine, co
   return {};
 }
 
-Result<Deployment> write_all(const show::Show& show, const show::Machines& machines, const fs::path& out) {
-  Result<Json> index = check_names(show, machines).and_then([&] { return earlier_index(out); });
+Result<Deployment> write_all(const show::Show& show, const show::Machines& machines, const fs::path& out,
+                             bool is_first) {
+  Result<Json> index = check_names(show, machines).and_then([&] { return earlier_index(out, is_first); });
   if (!index) return tl::unexpected(index.error());
   add_former_names(*index, out);
   if (const Result<> known = check_history(*index, show, out); !known) return tl::unexpected(known.error());
@@ -307,9 +316,10 @@ Result<Deployment> write_all(const show::Show& show, const show::Machines& machi
 
 }  // namespace
 
-Result<Deployment> write_deployment(const show::Show& show, const show::Machines& machines, const fs::path& out) {
+Result<Deployment> write_deployment(const show::Show& show, const show::Machines& machines, const fs::path& out,
+                                    bool is_first) {
   try {
-    return write_all(show, machines, out);
+    return write_all(show, machines, out, is_first);
   } catch (const fs::filesystem_error& error) {
     return fail("{}: {}", error.path1().string(), error.code().message());
   } catch (const Json::exception&) {

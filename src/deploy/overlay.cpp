@@ -30,7 +30,8 @@ down() {
 space() { # NAME
   ip netns add "$1"
   ip netns exec "$1" sysctl -eqw net.ipv6.conf.default.disable_ipv6=1 net.bridge.bridge-nf-call-iptables=0 \
-    net.bridge.bridge-nf-call-arptables=0 net.ipv4.ip_no_pmtu_disc=1
+    net.bridge.bridge-nf-call-arptables=0 net.ipv4.ip_no_pmtu_disc=1 \
+    net.ipv4.conf.all.force_igmp_version=3 net.ipv4.conf.default.force_igmp_version=3
   ip -n "$1" link set lo up
 }
 

@@ -28,13 +28,13 @@ machine = [
 """
 
 
-def deploy(folder, show, machines):
-    command = (CORVANE, "deploy", show, "--machines", as_file(machines, folder / "machines.toml"), "--out", folder / "out")
+def deploy(folder, show, machines, *options):
+    command = (CORVANE, "deploy", show, "--machines", as_file(machines, folder / "machines.toml"), "--out", folder / "out", *options)
     return subprocess.run(command, capture_output=True, text=True)
 
 
-def deployed(folder, show, machines):
-    done = deploy(folder, show, machines)
+def deployed(folder, show, machines, *options):
+    done = deploy(folder, show, machines, *options)
     assert done.returncode == 0, done.stderr
     return json.loads((folder / "out" / "deployment.json").read_text())
 
@@ -121,3 +121,4 @@ def await_members(*servers):
     certificate = certificate_in(servers[0].hall.folder / "out/a/etc/corvane")
     urls = [f"https://10.9.0.{'abc'.index(each.name) + 1}:8479/health" for each in servers]
     CONTENT.wait_for(lambda: all(status_of(servers[0], url, "-km", 2, *certificate) == 200 for url in urls), 30, servers[-1].services[0].log.read_text)
+    CONTENT.wait_for(lambda: all((each.hall.folder / f"etcd-{each.name}/votes-over-tls").exists() for each in servers), 30)

@@ -11,7 +11,6 @@ from namespaces import open_hall
 from pace import CONTENT
 from product import CORVANE, REPOSITORY, as_file
 from sound import assert_unbroken, await_more_sound, await_sound, read_so_far, write_noise
-from test_successor_clients import is_open, should
 
 UNPROTECTED = 3
 CLUB = REPOSITORY / "shows" / "club.toml"
@@ -185,19 +184,17 @@ def test_a_reused_name_is_refused_in_a_new_folder_with_a_plants_keys(tmp_path):
     (tmp_path / "out").mkdir()
     subprocess.run((CORVANE, "key", "new", tmp_path / "out/show.key"), check=True)
     renamed, racks = 'name = "side", was = "fill"', racks_for("side", "fill")
-    assert "which box is called fill" in deploy(tmp_path, with_amplifiers(tmp_path, 'name = "fill"', renamed), racks).stderr
-    deployed(tmp_path, with_amplifiers(tmp_path, 'name = "fill", box = "hired"', renamed), racks)
+    assert "which box is called fill" in deploy(tmp_path, with_amplifiers(tmp_path, 'name = "fill"', renamed), racks, "--first").stderr
+    deployed(tmp_path, with_amplifiers(tmp_path, 'name = "fill", box = "hired"', renamed), racks, "--first")
 
 
-@is_open
-def test_a_new_folder_knows_a_rename_that_has_left_the_file(tmp_path):
+def test_a_new_folder_with_a_plants_keys_is_refused_since_it_cannot_know_of_a_rename(tmp_path):
     deployed(tmp_path, with_amplifiers(tmp_path, 'name = "fill"'), racks_for("fill"))
     deployed(tmp_path, with_amplifiers(tmp_path, 'name = "side", was = "fill"'), racks_for("side"))
     (tmp_path / "new/out").mkdir(parents=True)
     shutil.copy(tmp_path / "out/show.key", tmp_path / "new/out")
     done = deploy(tmp_path / "new", with_amplifiers(tmp_path, 'name = "side"', 'name = "fill"'), racks_for("side", "fill"))
-    should(done.returncode != 0, done.stdout)
-    assert done.returncode == 2
+    assert done.returncode == 2 and "--first" in done.stderr
 
 
 @pytest.mark.parametrize("staying", [("left", "right"), ("left",)])

@@ -64,6 +64,30 @@ def test_two_empty_members_of_etcd_join_the_third_as_the_manual_says(servers):
     assert "last-night" in logged(d)
 
 
+def test_a_member_of_etcd_that_joins_and_then_does_not_start_leaves_the_survivor_its_quorum(servers, tmp_path):
+    a, b, c, d = servers
+    for server in a, b, c:
+        server.power_off()
+    shutil.rmtree(tmp_path / "etcd-b/member")
+    (tmp_path / "bin").mkdir()
+    only_scratch = f'#!/bin/sh\ncase "$*" in */scratch*) exec {shutil.which("etcd")} "$@";; esac\necho joined\n'
+    as_file(only_scratch, tmp_path / "bin/etcd").chmod(0o755)
+    a.start("env", f"STATE_DIRECTORY={tmp_path / 'etcd-a'}", "ETCD_FORCE_NEW_CLUSTER=true", a.etc / "etcd")
+    await_members(a)
+    b.start("env", f"PATH={tmp_path / 'bin'}:/usr/bin:/bin", f"STATE_DIRECTORY={tmp_path / 'etcd-b'}", b.etc / "etcd").await_line("joined")
+    await_members(a)
+    b.install()
+    replace_disk(c)
+    await_members(a, b, c)
+
+
+def test_overlaid_nodes_speak_igmpv3_whatever_their_machine_is_set_to(servers):
+    """The overlays' bridges pass on only those reports, and a new namespace inherits the machine's setting."""
+    for setting in "all", "default":
+        inside = ("nsenter", f"--net=/run/netns/{servers[3].nodes[0]['namespace']}")
+        assert servers[3].must(*inside, "cat", f"/proc/sys/net/ipv4/conf/{setting}/force_igmp_version") == "3\n"
+
+
 def test_a_nodes_hardware_addresses_outlast_a_restart_of_its_overlays(servers):
     def addresses(server):
         server.must(server.etc / "network", "up")
