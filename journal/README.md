@@ -116,6 +116,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 | | What was decided |
 |---|---|
 | [machines](machines.md) | One gateway on each, one colour to each, and no master of rig time. Every run on real ones. |
+| [real-gear](real-gear.md) | etcd 3.5, switches that drop link-local groups, packets longer than a frame, and a silence that outlasted its cut. |
 | [deploy](deploy.md) | Red and blue as trees of VXLAN tunnels with no router ports, so that a stream goes only where it is wanted. |
 | [detours](detours.md) | A stalled or narrow path's frames are sent round by other machines. |
 | [crowded-hosts](crowded-hosts.md) | Nodes give way to the tunnel, and clocks may be given a grace. |
