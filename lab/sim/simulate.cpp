@@ -99,7 +99,7 @@ Result<RunOutcome> simulate(const show::Show& show, const show::Scenario& scenar
   if (!recorder) return tl::unexpected(recorder.error());
 
   RunOptions own = with_keys_for(scenario, options);
-  own.has_separate_stores |= scenario.has_separate_stores;
+  own.has_separate_stores = scenario.has_separate_stores;
   const TrueTime ended = play(show, *sources, scenario, own, **recorder, unanswered);
 
   const Usage after = usage_now();

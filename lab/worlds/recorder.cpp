@@ -26,8 +26,7 @@ Result<std::unique_ptr<Recorder>> Recorder::open(std::string_view world, const s
   if (!writer) return tl::unexpected(writer.error());
   recorder->writer_ = std::move(*writer);
   if (options.has_leased_store) recorder->conductor().write({{}, evidence::LeasedStore{}});
-  if (scenario.has_separate_stores || options.has_separate_stores)
-    recorder->conductor().write({{}, evidence::SeparateStores{}});
+  if (scenario.has_separate_stores) recorder->conductor().write({{}, evidence::SeparateStores{}});
   if (!options.disks.empty()) {
     const Contents store = options.kept_store();
     write_kept_show(show, scenario.inventory, options.disks, store, options.keys, recorder->conductor());

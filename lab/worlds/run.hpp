@@ -54,7 +54,7 @@ struct RunOptions {
   /// Reads what the controller's store has from an earlier run, for the evidence.
   std::function<Contents()> kept_store = [] { return Contents{}; };
   bool has_leased_store = false;
-  bool has_separate_stores = false;  ///< of the sim: its controllers do not share one
+  bool has_separate_stores = false;  ///< of the sim, which takes it from the scenario
 };
 
 /// What a run cost. The verdict comes from the evidence.

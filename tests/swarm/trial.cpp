@@ -22,7 +22,8 @@ std::filesystem::path saved(const std::filesystem::path& file, const std::string
 
 Result<checker::Report> play(const show::Show& show, const Schedule& schedule, std::uint64_t seed, Draws draws,
                              const std::filesystem::path& folder) {
-  const std::string night = fmt::format("duration = {}\n{}", quoted(schedule.length), schedule.text);
+  const std::string night = fmt::format("duration = {}\n{}{}", quoted(schedule.length),
+                                        draws.two_stores ? "separate_stores = true\n" : "", schedule.text);
   std::vector<std::string> unanswered;
   return show::load_scenario(saved(folder / "scenario.toml", night), show)
       .and_then([&](const show::Scenario& scenario) {
@@ -31,8 +32,7 @@ Result<checker::Report> play(const show::Show& show, const Schedule& schedule, s
                                  .seed = seed,
                                  .threads = 1,
                                  .late_copies_until = draws.copies ? schedule.healed : 0s,
-                                 .box_rounds = {schedule.healed + 5s, schedule.healed + 7s, schedule.healed + 9s},
-                                 .has_separate_stores = draws.two_stores},
+                                 .box_rounds = {schedule.healed + 5s, schedule.healed + 7s, schedule.healed + 9s}},
                                 &unanswered);
       })
       .and_then([&](const worlds::RunOutcome&) { return checker::check({folder}); })
@@ -92,6 +92,7 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
       !partial && schedule.text.find(fmt::format("at = {}\ndo = \"cut\"", quoted(1ms))) == std::string::npos;
   if (draws.stores && !draws.two_stores)
     schedule.text += random_wrong_controllers(*show, schedule.healed, all_start, folder, Dice(random.fork(17)));
+  if (draws.two_stores) schedule.text += random_commands_to_lead(schedule.healed, Dice(random.fork(19)));
   if (draws.forks) schedule.text += random_forks(*show, schedule.healed, folder, Dice(random.fork(18)));
   if (draws.stores || (draws.edits && draws.two_stores)) schedule.text += ending_of_forks(schedule.healed);
   if (has_crew && draws.outputs) schedule.text += random_output_settings(schedule.healed, Dice(random.fork(452)));
