@@ -89,3 +89,15 @@ def test_a_standby_arms_nothing_and_sends_no_reply_to_osc(pair):
     assert standby.machine.run(sys.executable, "-c", REPLIES_TO_OSC).stdout == "nothing\n"
     assert leader.schedule(3, 3600) == 202
     assert leader.armed() == []
+
+
+class StillOpen(Exception):
+    pass
+
+
+is_open = pytest.mark.xfail(reason="an open bug", strict=True, raises=StillOpen)
+
+
+def should(holds, seen):
+    if not holds:
+        raise StillOpen(seen)
