@@ -6,6 +6,7 @@
 #include "checker/exemptions.hpp"
 #include "checker/limits.hpp"
 #include "checker/passage.hpp"
+#include "checker/running_versions.hpp"
 #include "checker/words.hpp"
 #include "media/cadence.hpp"
 
@@ -41,6 +42,20 @@ bool has_two_times(const CheckContext& context, TrueTime at) {
     if (offset && abs(*offset - *first) > kTwoTimes) return true;
   }
   return false;
+}
+
+/// When no controller could give the box a version of the show.
+Spans untold(const CheckContext& context, NodeId node) {
+  return out_of_touch(context, node) + without_a_version_for(context, node);
+}
+
+/// Whether the version that the box runs gives it no latency of its own, and it may not have been told of a later one.
+bool may_have_missed_its_own(const CheckContext& context, NodeId node, TrueTime at) {
+  if (!context.versions.ever_has_own_latency(node)) return false;
+  const auto next = context.runs.at(node).upper_bound(at - kSwitching);
+  return next != context.runs.at(node).begin() &&
+         !context.versions.at(std::prev(next)->second.show).own_latencies.contains(node) &&
+         intersects(untold(context, node), between(at - kCatchingUp, at));
 }
 
 }  // namespace
@@ -150,6 +165,9 @@ std::optional<LatencyJudge::Known> LatencyJudge::known_to(NodeId node, TrueTime 
       latencies_during(context_, node, between(at - kLongestWait, end_of(span)), receiver).size() > 1;
   if (is_recent && has_two_times(context_, at)) return std::nullopt;
   std::set<Duration> latencies = latencies_during(context_, node, span, receiver);
+  // A device that was not told of its own latency follows its senders to the show's.
+  if (receiver && may_have_missed_its_own(context_, node, at))
+    latencies.merge(latencies_during(context_, node, span, std::nullopt));
   const std::vector<const Request*>& applies = context_.requests.applies();
   const auto led = [&](const Request* it) { return context_.lineage.find(it->version)->led; };
   const auto last = std::find_if(applies.rbegin(), applies.rend(), [&](const Request* it) {
@@ -177,7 +195,11 @@ std::optional<LatencyJudge::Known> LatencyJudge::known_to(NodeId node, TrueTime 
   const Span telling = between(apply.accepted - kCatchingUp, led(&apply) + kCatchingUp);
   // A version whose commit was held up comes after its own sample.
   if (led(&apply) > apply.accepted + kShortestNotice) return std::nullopt;
-  if (intersects(out_of_touch(context_, node), telling) || latencies.erase(after) == 0) return std::nullopt;
+  // The controller may have chosen the sample by another time.
+  for (TrueTime then = start_of(telling); then < apply.accepted; then += kCatchingUp / 10) {
+    if (has_two_times(context_, then)) return std::nullopt;
+  }
+  if (intersects(untold(context_, node), telling) || latencies.erase(after) == 0) return std::nullopt;
   if (latencies_during(context_, node, between(start_of(telling), apply.accepted), receiver) != latencies)
     return std::nullopt;
   return stamp.n >= *apply.reply.stamp ? Known{after} : Known{*latencies.begin(), true};

@@ -390,7 +390,9 @@ void OutputAccount::await_reports(TrueTime heard) {
   const bool is_seen_out = life_heard_ && life_ends_ == end_of(history.lives[life_]);
   const evidence::Manifest& manifest = books_.context.report.manifest;
   const Duration notice = (is_seen_out && !can_stall(manifest) ? kGapNoticed : kGapReport) + order_lag(manifest);
-  const TrueTime stamped = last_clear(history.frozen, life_heard_ ? life_ends_ : complete, notice) - playout_;
+  // A witness that is frozen cannot write the report that it holds.
+  const TrueTime written = last_clear(history.frozen, heard, heard - complete);
+  const TrueTime stamped = last_clear(history.frozen, life_heard_ ? life_ends_ : written, notice) - playout_;
   const media::SampleTime limit = media::sample_at(ShowTime{stamped.ns} + clock_offset(stamped).value_or(0ns));
   Spans not_due;
   for (auto& [delay, packets] : muted_) {

@@ -14,6 +14,9 @@ namespace {
 /// Every audio stream begins a packet on a whole millisecond, so no packet lies in two pieces.
 constexpr std::int64_t kGrid = media::samples_in(1ms);
 
+/// A route stops on a whole millisecond, a little before the last packet that has fired.
+constexpr Duration kLeaving = 5ms;
+
 constexpr char kUnreported[] = "fell silent with no route to report the gap";
 
 Spans packets_of(const media::Cadence& cadence, const Spans& stamps) {
@@ -191,8 +194,8 @@ bool PatchJudge::judge_running(const Piece& piece) {
   for (const Spell* spell : spells_) {
     if (!intersects(Span{spell->from, spell->until}, piece.stamps)) continue;
     if (contains(piece.allowed.allowing(spell->feed), spell->feed.outputs())) continue;
-    const Span time =
-        between(start_of(piece.time), std::clamp(spell->stopped, start_of(piece.time) + 1ns, end_of(piece.time)));
+    const TrueTime from = std::clamp(spell->started, start_of(piece.time), end_of(piece.time) - 1ns);
+    const Span time = between(from, std::clamp(spell->stopped, from + 1ns, end_of(piece.time)));
     if (contains(rack_.serves_another_show, time) &&
         is_asked_of_another_show(context_, rack_.node, spell->feed, end_of(piece.time))) {
       excuse(context_.report, "another-show", length_of(Spans(Span{spell->from, spell->until} & piece.stamps)));
@@ -254,9 +257,15 @@ void PatchJudge::judge_silence(const Piece& piece) {
   const Spans awaited = mapped(starting & between(start_of(piece.time) - 1s, end_of(piece.time) + 1s), [&](Span span) {
     return Span{stamp_at(start_of(span)), stamp_at(end_of(span))};
   });
+  // A box that leaves the show stops at once, so the stamps of its last latency never fall due.
+  const Spans absent =
+      context_.history.node(rack_.node).not_in_show & between(start_of(piece.time), end_of(piece.time) + 3s);
+  const Spans never_due = mapped(absent, [&](Span span) {
+    return Span{stamp_at(start_of(span) - latency_ - kLeaving), stamp_at(start_of(span))};
+  });
   for (const Feed& feed : piece.allowed.feeds) {
     if (contains(piece.allowed.silent, feed.first) || unreported_) continue;
-    Spans holes = Spans(piece.stamps) - reported_waits(feed);
+    Spans holes = Spans(piece.stamps) - reported_waits(feed) - never_due;
     Spans unready;
     for (const Feed& any : piece.allowed.feeds) {
       if (!any.feeds(feed.first)) continue;
@@ -431,7 +440,8 @@ void PatchJudge::close() {
     if (!promised) continue;
     blame(had_to_be_kept(context_, rack_.node, *promised, complaint.from) ? Promise::keep : Promise::ack, feed,
           complaint.from,
-          fmt::format("{}, after the acknowledgement at {:.3f} s", text, seconds(*promised - TrueTime{})));
+          fmt::format("{}, after the acknowledgement at {:.3f} s", text, seconds(*promised - TrueTime{})),
+          complaint.is_overdue && first_stamps_.contains(feed.first));
   }
 }
 

@@ -315,7 +315,12 @@ Spans without_a_version_for(const CheckContext& context, NodeId cables) {
 
 bool knows_the_box(const CheckContext& context, VersionId version, NodeId node) {
   const auto said = context.said_runs.find(node);
-  if (said == context.said_runs.end() || context.versions.at(evidence::kFirstShow).nodes.contains(node)) return true;
+  const auto lacks_it = [&](const Lineage::Version* it) {
+    return context.lineage.includes(version, it->id) && !context.versions.at(it->show).nodes.contains(node);
+  };
+  const bool is_first = context.versions.at(evidence::kFirstShow).nodes.contains(node);
+  if (said == context.said_runs.end() || (is_first && std::ranges::none_of(context.lineage.all(), lacks_it)))
+    return true;
   // A node that is removed and added again gets its old box back only under a name that it has had.
   const auto is_of_an_earlier_birth = [&](const Lineage::Version* it) {
     return context.lineage.includes(version, it->id) && is_born_again(context, it->id, version, {false, node});

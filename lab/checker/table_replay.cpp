@@ -420,9 +420,14 @@ class Replay {
         !device.steps.has(*tenure.owed, TableCause::took, request.head.request))
       return;
     // Or about the table of a node that has since been removed, and added again.
+    const Request* first_try = tries_.lower_bound(request.head.request)->second;
     if (!request.is_apply() &&
-        is_added_again(tenure, context_.lineage.latest_at(request.accepted), tenure.owed->version) &&
+        is_added_again(tenure, context_.lineage.latest_at(first_try->accepted), tenure.owed->version) &&
         contains(device.made - tenure.owed->steps, device.steps.number_of(TableCause::took, request.head.request)))
+      return;
+    // An old disk may have brought back the table of that earlier node, whose scenes have gone with it.
+    if (request.head.deed == Deed::recall && !request.settled.contains(tenure.device) &&
+        is_added_again(tenure, tenure.owed->version, context_.lineage.latest_at(request.accepted)))
       return;
     make(tenure, step, true);
     const std::uint64_t key = request.is_apply() ? request.version : request.head.request;

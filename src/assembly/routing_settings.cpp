@@ -357,7 +357,10 @@ Result<control::CompiledShow> compile_kept(Bytes kept, const std::vector<Bytes>&
       if (Result<show::Show> show = show::from_document(side)) shows.push_back(std::move(*show));
     }
     for (const show::Show& side : shows) show::keep_running_spares(side, revision.boxes_in_reach, next);
-    for (const show::Show& side : shows) mark_changes(side, revision, next);
+    // The sides have no one latency to keep until a sample. The kept side plays on, and the others join it at once.
+    control::Revision at_once = revision;
+    at_once.latency_from = {};
+    for (const show::Show& side : shows) mark_changes(side, at_once, next);
     return compile(std::move(next));
   });
 }
