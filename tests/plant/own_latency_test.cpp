@@ -110,6 +110,20 @@ TEST_F(OwnLatency, ChangesWithoutItsDeviceOnlyByConsentAndThatDeviceThenMarksIts
   EXPECT_FALSE(is_ever_marked(run, "ears-1"));
 }
 
+TEST_F(OwnLatency, StaysOnTheKeptSideOfAForkAndIsGivenToTheOther) {
+  write("click.toml", mixed(kClickFirst));
+  write("next.toml", mixed({{R"("50ms")", R"("20ms")"}, {kEars, R"(latency = "2ms", skew_window = "150us")"}}));
+  const Rehearsal run = play(R"({ at = "1.5s", do = "apply-show", file = "click.toml" },
+    { at = "2.5s", for = "6.5s", do = "cut", node = ["gm", "desk", "amp", "wedge", "recorder", "ears-1"], traffic = "control" },
+    { at = "2.5s", for = "100ms", do = "power-off", node = ["control", "ears-2"], disk = "empty" },
+    { at = "7s", do = "apply-show", file = "next.toml", remove_routes = true, switched_off = true },
+    { at = "10.3s", do = "keep-show" })");
+  EXPECT_EQ(outcomes(run).back(), control::Outcome::acknowledged);
+  EXPECT_THAT(waits_of(run, "recorder"), ElementsAre(2400));
+  EXPECT_THAT(waits_of(run, "ears-1"), ElementsAre(48));
+  EXPECT_THAT(waits_of(run, "ears-2"), ElementsAre(48, 96, 48));
+}
+
 TEST_F(OwnLatency, ASendersPauseCostsTheRecorderNothingAndTheOthersNoMoreThanThePause) {
   const Rehearsal run = play(R"({ at = "5s", for = "30ms", do = "freeze", node = "desk" })");
   EXPECT_TRUE(run.holds({Promise::play, Promise::gaps}));
