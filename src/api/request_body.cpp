@@ -38,7 +38,9 @@ control::Request read_request(const Call& call, std::string_view body,
                               const std::function<void(Object&, control::Request&)>& read_rest) {
   const Value value = parse_body(body);
   Object object(value, "the body");
-  control::Request request{object.text("id").value_or(fresh_request_id()), object.text("who").value_or("")};
+  const std::optional<std::string> id = object.text("id");
+  control::Request request{id.value_or(fresh_request_id()), object.text("who").value_or("")};
+  request.has_new_id = !id;
   if (!call.caller.name.empty()) request.who = call.caller.name;
   request.emergency = object.flag("emergency");
   if (const std::optional<std::string> ticket = object.text("ticket")) {

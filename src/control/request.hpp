@@ -197,7 +197,10 @@ struct Request {
   /// The apply that made it half done. It does not end while a receiver which that removes may be playing.
   RequestKey follows = 0;
 
-  bool is_known_to_be_open() const { return ticket && !may_have_ended; }
+  /// The server has made up its id, so no copy of it can be on its way.
+  bool has_new_id = false;
+
+  bool is_known_to_be_open() const { return has_new_id || (ticket && !may_have_ended); }
 };
 
 /// Of what is asked, to tell a retry from a reused id. It leaves out the author, so a colleague's retry is one too.

@@ -4,6 +4,10 @@
 namespace corvane::control::test {
 namespace {
 
+Request first_try(std::string id, Action action) {
+  return {.id = std::move(id), .who = "crew", .action = std::move(action), .has_new_id = true};
+}
+
 class ALeaderThatMayHaveARival : public AtTheDesk {
  protected:
   ALeaderThatMayHaveARival() {
@@ -72,7 +76,7 @@ class ALeaderWithARival : public testing::Test {
   /// The first controller must be in doubt of rack 0 before the second has patched it.
   void expect_doubt_beyond_a_split(const std::set<NodeId>& near) {
     model.is_lost = [&](const Model::Datagram& it) { return near.contains(it.from) != near.contains(it.to); };
-    const Request patch{"patch", "crew", Patch{{remove(0, 0)}}};
+    const Request patch = first_try("patch", Patch{{remove(0, 0)}});
     for (int ms = 0; desk(1).submit(patch).outcome != Outcome::acknowledged; ++ms) {
       ASSERT_LT(ms, 10'000);
       desk(1).lead();
@@ -92,14 +96,14 @@ class ALeaderWithARival : public testing::Test {
 class ALeaderThatMissedATakeover : public ALeaderWithARival {
  protected:
   ALeaderThatMissedATakeover() {
-    desk(0).submit({"first", "crew", Patch{{add(2, 4, 1)}}});
+    desk(0).submit(first_try("first", Patch{{add(2, 4, 1)}}));
     model.run_for(1s);
     model.controller(0).cut = {true, true};
     command(1);
     model.run_for(4s);
   }
   Outcome ask(std::size_t which, Action action) {
-    const Request request{std::to_string(++requests_), "crew", std::move(action)};
+    const Request request = first_try(std::to_string(++requests_), std::move(action));
     desk(which).submit(request);
     model.run_for(2s);
     return desk(which).submit(request).outcome;
@@ -156,7 +160,7 @@ TEST_F(ALeaderWithARival, IsSucceededOnlyOnCommandAndMutesActMeanwhile) {
   EXPECT_EQ(model.node(0).settings[0][Setting::mute], 1);
   model.run_for(20s);
   EXPECT_EQ(desk(1).leadership().standby, Standby::awaits_command) << "a command that came too early must not last";
-  const Request patch{"patch", "crew", Patch{{remove(1, 0)}}};
+  const Request patch = first_try("patch", Patch{{remove(1, 0)}});
   EXPECT_EQ(desk(1).submit(patch).outcome, Outcome::unavailable);
   command(1);
   for (int tries = 0; tries < 4; ++tries) desk(1).submit(patch), model.run_for(1s);
@@ -198,13 +202,13 @@ TEST_F(ALeaderWithARival, DoubtsARackBeyondASplitThoughItHearsAllKeepers) {
 
 TEST_F(ALeaderWithARival, RefusesNoSceneThatARackBeyondASplitMayHaveGained) {
   expect_doubt_beyond_a_split({1, 2, 3, model.controller(0).id});
-  EXPECT_EQ(desk(0).submit({"recall", "crew", RecallScene{"act"}}).outcome, Outcome::unavailable);
+  EXPECT_EQ(desk(0).submit(first_try("recall", RecallScene{"act"})).outcome, Outcome::unavailable);
 }
 
 TEST_F(ALeaderWithARival, NorOneThatWasAskedForAsTheSplitBegan) {
   const std::set<NodeId> far{0, model.controller(1).id};
   model.is_lost = [&](const Model::Datagram& it) { return far.contains(it.from) != far.contains(it.to); };
-  const Request recall{"recall", "crew", RecallScene{"act"}};
+  const Request recall = first_try("recall", RecallScene{"act"});
   desk(0).submit(recall);
   model.run_for(10s);
   EXPECT_EQ(desk(0).submit(recall).outcome, Outcome::pending);
@@ -217,8 +221,8 @@ TEST_F(ALeaderWithARival, NorOneThatWasAskedForAsTheSplitBegan) {
 TEST_F(ALeaderWithARival, DropsWhatItTookWhileCutOffIfThatHasPatchedTheRackSince) {
   for (const bool restarts : {false, true}) {
     const int mix = restarts ? 3 : 2;
-    const Request early{fmt::format("early-{}", mix), "crew", Patch{{add(0, 0, 1)}}};
-    const Request later{fmt::format("later-{}", mix), "crew", Patch{{add(0, 0, mix)}}};
+    const Request early = first_try(fmt::format("early-{}", mix), Patch{{add(0, 0, 1)}});
+    const Request later = first_try(fmt::format("later-{}", mix), Patch{{add(0, 0, mix)}});
     model.controller(0).cut = {true, true};
     if (restarts) model.controller(0).reboot();
     command(1);
@@ -242,7 +246,7 @@ TEST_F(ALeaderWithARival, DropsWhatItTookWhileCutOffIfThatHasPatchedTheRackSince
 class ALeaderThatNeverHeardARack : public ALeaderWithARival, public testing::WithParamInterface<int> {};
 
 TEST_P(ALeaderThatNeverHeardARack, DropsWhatWaitedForItIfTheStandbyHasPatchedItSince) {
-  desk(0).submit({"first", "crew", Patch{{add(0, 0, 3)}}});
+  desk(0).submit(first_try("first", Patch{{add(0, 0, 3)}}));
   model.run_for(1s);
   model.node(0).power_off();
   model.refounded_by -= GetParam() * 1s;
@@ -251,8 +255,8 @@ TEST_P(ALeaderThatNeverHeardARack, DropsWhatWaitedForItIfTheStandbyHasPatchedItS
   model.run_for(5s);
   model.controller(1).power_on();
   model.run_for(3s);
-  const Request early{"early", "crew", Patch{{add(0, 0, 1)}}};
-  const Request later{"later", "crew", Patch{{add(0, 0, 2)}}};
+  const Request early = first_try("early", Patch{{add(0, 0, 1)}});
+  const Request later = first_try("later", Patch{{add(0, 0, 2)}});
   ASSERT_EQ(desk(0).submit(early).outcome, Outcome::pending);
   model.controller(0).cut = {true, true};
   model.node(0).power_on();
@@ -272,7 +276,7 @@ INSTANTIATE_TEST_SUITE_P(Seconds, ALeaderThatNeverHeardARack, testing::Values(0,
 
 // tests/bugs/jump-back-undoes-an-unheard-standbys-work
 TEST_F(ALeaderWithARival, DISABLED_ThatItNeverHeardUndoesNoneOfItsWorkAfterShowTimeWentBack) {
-  desk(0).submit({"first", "crew", Patch{{add(0, 0, 3)}}});
+  desk(0).submit(first_try("first", Patch{{add(0, 0, 3)}}));
   model.run_for(1s);
   const std::set<NodeId> far{0, model.controller(1).id};
   model.is_lost = [&](const Model::Datagram& it) { return far.contains(it.from) != far.contains(it.to); };
@@ -281,8 +285,8 @@ TEST_F(ALeaderWithARival, DISABLED_ThatItNeverHeardUndoesNoneOfItsWorkAfterShowT
   model.run_for(1s);
   command(1);
   model.run_for(7s);
-  const Request later{"later", "crew", Patch{{remove(0, 0)}}};
-  CORVANE_ASSERT(desk(0).submit({"early", "crew", Patch{{add(0, 0, 1)}}}).outcome == Outcome::pending);
+  const Request later = first_try("later", Patch{{remove(0, 0)}});
+  CORVANE_ASSERT(desk(0).submit(first_try("early", Patch{{add(0, 0, 1)}})).outcome == Outcome::pending);
   model.run_for(1s);
   desk(1).submit(later);
   model.run_for(1s);
@@ -306,7 +310,7 @@ TEST_F(ALeaderWithARival, ThatSharesNoNetworkWithItSaysSoAndEndsItsRequestsOnceT
   model.controller(0).cut.blue = model.controller(1).cut.red = true;
   command(1);
   model.run_for(10s);
-  const Request patch{"patch", "crew", Patch{{remove(0, 0)}}};
+  const Request patch = first_try("patch", Patch{{remove(0, 0)}});
   const std::uint64_t promise = desk(0).leadership().epoch;
   desk(0).submit(patch);
   model.run_for(3s);

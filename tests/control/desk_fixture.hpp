@@ -39,15 +39,27 @@ class AtTheDesk : public testing::Test {
   Request request(Action action) { return {fmt::format("request-{}", ++requests_), "crew", std::move(action)}; }
   Request request(Edit edit) { return request(Patch{{std::move(edit)}}); }
 
+  /// The first try of an id has the present ticket, as from our clients. Any later try has only the one it is given.
+  Reply submit(Request asked) {
+    if (tried_.insert(asked.id).second && !asked.ticket) asked.ticket = desk().ticket();
+    return desk().submit(asked);
+  }
+
   /// How it stands after `wait`.
   Reply ask(const Request& asked, Duration wait = 500ms) {
-    const Reply first = desk().submit(asked);
+    const Reply first = submit(asked);
     if (first.outcome != Outcome::pending) return first;
     model.run_for(wait);
     return *desk().reply(asked.id);
   }
   Reply ask(Action action, Duration wait = 500ms) { return ask(request(std::move(action)), wait); }
   Reply ask(Edit edit, Duration wait = 500ms) { return ask(request(std::move(edit)), wait); }
+
+  /// As a client does.
+  Reply ask_until_available(const Request& asked, Duration wait = 500ms) {
+    for (int tries = 0; tries < 10 && submit(asked).outcome == Outcome::unavailable; ++tries) model.run_for(10ms);
+    return ask(asked, wait);
+  }
 
   Outcome outcome_after(Duration wait, const Reply& reply) {
     model.run_for(wait);
@@ -68,6 +80,7 @@ class AtTheDesk : public testing::Test {
 
  private:
   int requests_ = 0;
+  std::set<std::string> tried_;
 };
 
 }  // namespace test

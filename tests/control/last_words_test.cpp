@@ -32,14 +32,8 @@ class Words : public AtTheDesk {
     model.node(node).cut = {};
     model.run_for(2s);
   }
-  /// As a client does.
-  Reply ask_until_available(const Request& asked) {
-    for (int tries = 0; tries < 10 && desk().submit(asked).outcome == Outcome::unavailable; ++tries)
-      model.run_for(10ms);
-    return ask(asked);
-  }
-  Request ticketed(Action action) {
-    Request asked = request(std::move(action));
+  Request ticketed(Action action) { return with_ticket(request(std::move(action))); }
+  Request with_ticket(Request asked) {
     asked.ticket = desk().ticket();
     return asked;
   }
@@ -274,9 +268,9 @@ TEST_F(Words, ARefusalOutlivesTheStoreHoweverSoonItsCopyComes) {
 
   cut(0);
   lose_the_store();
-  const Reply early = ask(refused);
+  EXPECT_EQ(ask(refused).outcome, Outcome::unavailable);
   mend(0);
-  EXPECT_EQ(outcome_after(0s, early), Outcome::refused);
+  EXPECT_EQ(ask(refused).outcome, Outcome::refused);
   EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 2)}));
 }
 
@@ -368,7 +362,7 @@ TEST_F(Words, ARefusalThatWasNeverSaidGivesWayToTheStoreThatGrantedItsRetry) {
   for (const NodeId node : {0, 3}) mend(node);
   model.run_for(2s);
   ASSERT_EQ(ask(add(0, 4, 2)).outcome, Outcome::acknowledged);
-  ASSERT_EQ(ask(patch).outcome, Outcome::acknowledged);
+  ASSERT_EQ(ask(with_ticket(patch)).outcome, Outcome::acknowledged);
   for (const NodeId node : {1, 2}) mend(node);
   for (const Contents& store : {Contents{}, refusing}) {
     reboot_with(model.controller(), store);
@@ -498,8 +492,8 @@ TEST_F(ARecallBeforeItsSceneGrew, DoesNotRunAtTheNewRackWhileTheOldOneIsAway) {
   grow();
   cut(0);
   lose_the_store();
-  EXPECT_EQ(ask(recall).outcome, Outcome::pending) << "only the old rack knows its outcome";
-  EXPECT_EQ(ask(save).outcome, Outcome::pending);
+  EXPECT_EQ(ask(recall).outcome, Outcome::unavailable) << "only the old rack knows its outcome";
+  EXPECT_EQ(ask(save).outcome, Outcome::unavailable);
   mend(0);
   expect_nothing_runs_again();
 }
@@ -508,7 +502,7 @@ TEST_F(ARecallBeforeItsSceneGrew, DoesNotRunAtARackThatJoinedWhileTheStoreWasLos
   cut(0);
   lose_the_store();
   grow();
-  EXPECT_EQ(ask(recall).outcome, Outcome::pending);
+  EXPECT_EQ(ask(recall).outcome, Outcome::unavailable);
   EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
   mend(0);
   expect_nothing_runs_again();
@@ -530,7 +524,7 @@ TEST_F(ARecallBeforeItsSceneGrew, ALateCopyOfItsSaveDoesNotTakeTheNewRackOutAgai
   cut(0);
   lose_the_store();
   grow();
-  EXPECT_EQ(ask(save).outcome, Outcome::pending);
+  EXPECT_EQ(ask(save).outcome, Outcome::unavailable);
   mend(0);
   expect_nothing_runs_again();
 }
@@ -613,9 +607,9 @@ TEST_F(Words, ALateRecallDoesNotRunAtTheOnlyRackThatNeverHeardOfIt) {
 
 /// Rack 5 takes the recall, and only racks 2 and 3 can keep its receipt. The store is lost. While none of those is
 /// heard, the scene is saved with racks 3 and 4 in it, and a copy of the recall is queued for them.
-class ALateRecallQueuedForUnheardRacks : public Words {
+class ALateRecallBesideUnheardRacks : public Words {
  protected:
-  ALateRecallQueuedForUnheardRacks() : Words(small_plant(6)) {
+  ALateRecallBesideUnheardRacks() : Words(small_plant(6)) {
     constexpr NodeId kSender = 6;
     ask(SaveScene{"act", {}, std::vector{add(5, 0, 1)}});
     for (const NodeId node : {NodeId{0}, NodeId{1}, NodeId{4}, kSender}) cut(node);
@@ -625,7 +619,7 @@ class ALateRecallQueuedForUnheardRacks : public Words {
     lose_the_store(0s);
     for (const NodeId node : {NodeId{0}, NodeId{1}, kSender}) mend(node);
     ask(SaveScene{"act", {}, std::vector{add(3, 0, 2), add(4, 0, 2)}});
-    EXPECT_EQ(ask(recall).outcome, Outcome::pending);
+    EXPECT_EQ(ask(recall).outcome, Outcome::unavailable);
   }
   void expect_no_switch_as_they_return(const std::vector<NodeId>& racks) {
     for (const NodeId node : racks) mend(node);
@@ -637,19 +631,19 @@ class ALateRecallQueuedForUnheardRacks : public Words {
   const Request recall = request(RecallScene{"act"});
 };
 
-TEST_F(ALateRecallQueuedForUnheardRacks, DoesNotRunOnceItsFirstRackIsHeard) {
+TEST_F(ALateRecallBesideUnheardRacks, DoesNotRunOnceItsFirstRackIsHeard) {
   expect_no_switch_as_they_return({5, 4, 3, 2});
 }
 
-TEST_F(ALateRecallQueuedForUnheardRacks, DoesNotRunAtARackThatKeptItsReceipt) {
+TEST_F(ALateRecallBesideUnheardRacks, DoesNotRunAtARackThatKeptItsReceipt) {
   expect_no_switch_as_they_return({3, 5, 4, 2});
 }
 
-TEST_F(ALateRecallQueuedForUnheardRacks, StaysPendingAndHoldsUpNoEditWhileItsFirstRackIsAway) {
+TEST_F(ALateRecallBesideUnheardRacks, WaitsAndHoldsUpNoEditWhileItsFirstRackIsAway) {
   for (const NodeId node : {3, 2}) mend(node);
   EXPECT_EQ(ask(add(3, 4, 1)).outcome, Outcome::acknowledged);
   EXPECT_EQ(playing(3), (Feeds{stereo(0, 0), stereo(4, 1)}));
-  EXPECT_EQ(ask(recall).outcome, Outcome::pending);
+  EXPECT_EQ(ask(recall).outcome, Outcome::unavailable);
 }
 
 TEST_F(Words, ANewRecallReachesARackThatJoinedTheSceneUnheardAfterTheStoreWasLost) {
@@ -697,7 +691,7 @@ class WordsWithStageBoxes : public Words {
 
 TEST_F(WordsWithStageBoxes, ASceneIsAnsweredWhileTwoOfThemAndSomeOtherRacksAreOff) {
   for (const NodeId node : {1, 2, 5, 6}) model.node(node).power_off();
-  EXPECT_EQ(ask(RecallScene{"act"}, 300ms).outcome, Outcome::acknowledged);
+  EXPECT_EQ(outcome_after(300ms, desk().submit(request(RecallScene{"act"}))), Outcome::acknowledged);
   EXPECT_EQ(ask(RecallScene{"none"}, 100ms).outcome, Outcome::refused);
 }
 
@@ -773,7 +767,7 @@ TEST_F(Words, ARetryNamesARackAsLateThoughTheOneThatSwitchedFirstIsHeardOnlyAfte
   cut(0);
   lose_the_store(0s);
   for (const NodeId node : {1, 2, 3}) mend(node);
-  ASSERT_EQ(ask(recall).outcome, Outcome::pending);
+  ASSERT_EQ(ask(with_ticket(recall)).outcome, Outcome::pending);
   mend(0);
   EXPECT_EQ(ask(recall).reason, "switched late: rack-1");
 }
@@ -1019,14 +1013,16 @@ TEST_F(WordsOfFourRacks, ANewIdThatLooksLikeThatOfALargeRequestPlaysThoughTheLog
 // ---- Withdrawals and absent racks
 
 TEST_F(Words, AWithdrawalThatOneRackRemembersDisarmsTheRackThatARetryArmed) {
-  const Request armed = timed(10s, {add(0, 4, 1), add(1, 4, 1)});
+  ask(SaveScene{"act", {}, std::vector{add(0, 4, 1), add(1, 4, 1)}});
+  Request armed = request(RecallScene{"act"});
+  armed.at = model.show_time() + 10s;
   cut(1);
   ask(armed);
   ask(Withdraw{armed.id});
   cut(0);
   lose_the_store(0s);
   mend(1);
-  const Reply again = ask(armed);
+  const Reply again = ask(with_ticket(armed));
   mend(0);
   EXPECT_EQ(outcome_after(6s, again), Outcome::superseded);
   EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});

@@ -204,10 +204,11 @@ TEST_F(WithKeepersAway, ARetryAtAnEmptyStoreWaitsForThemSinceTheyMayHaveItsOutco
   cut({0}, false);
   model.run_for(3s);
   const Reply waiting = retry(patch);
-  EXPECT_EQ(waiting.outcome, Outcome::pending);
+  EXPECT_EQ(waiting.outcome, Outcome::unavailable);
   EXPECT_THAT(waiting.reason, HasSubstr("keepers"));
   model.controller().reboot();
-  EXPECT_EQ(outcome_after(3s, waiting), Outcome::pending);
+  model.run_for(3s);
+  EXPECT_EQ(retry(patch).outcome, Outcome::unavailable);
   EXPECT_EQ(ask(remove(0, 4)).outcome, Outcome::acknowledged) << "a new request needs no keepers";
   heal();
   EXPECT_EQ(retry(patch).outcome, Outcome::superseded);
@@ -368,7 +369,7 @@ TEST_F(ARefusalThatOnlyTheKeepersHave, StopsItsRetry) {
   EXPECT_EQ(ask(patch).outcome, Outcome::refused);
 }
 
-TEST_F(ARefusalThatOnlyTheKeepersHave, DISABLED_StopsItsRetryThoughTheyAreAwayForLong) {
+TEST_F(ARefusalThatOnlyTheKeepersHave, StopsItsRetryThoughTheyAreAwayForLong) {
   expect_no_run_if_they_are_heard_after(5s);
 }
 

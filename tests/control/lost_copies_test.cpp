@@ -49,7 +49,7 @@ TEST_F(ALostStore, RunsNoLatePatchAtARackThatHasComeToMatchIt) {
   model.node(0).cut = {true, true};
   reboot_with(model.controller(), {});
   model.run_for(5s);
-  for (const Request& patch : {by_name, by_pattern}) EXPECT_EQ(ask(patch).outcome, Outcome::pending);
+  for (const Request& patch : {by_name, by_pattern}) EXPECT_EQ(ask(patch).outcome, Outcome::unavailable);
   EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
   model.node(0).cut = {};
   model.run_for(3s);
@@ -160,7 +160,7 @@ TEST_F(ALostStore, KeepsANewPatchForAnAbsentRackThoughShowTimeHasGoneBack) {
   EXPECT_EQ(outcome_after(3s, waiting), Outcome::acknowledged);
 }
 
-TEST_F(ALostStore, DISABLED_RunsNoLateCopyWithoutATicketThoughNoReceiptIsInReach) {
+TEST_F(ALostStore, RunsNoLateCopyWithoutATicketThoughNoReceiptIsInReach) {
   save_for_rack_0();
   model.node(1).cut = {true, true};
   model.run_for(5s);

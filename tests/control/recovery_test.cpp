@@ -156,7 +156,7 @@ TEST_F(Recovery, APendingEditCompletesAcrossARestartOfBothEnds) {
 TEST_F(Recovery, ARetryTakesEffectOnceEvenAfterTheStoreIsLost) {
   reboot_with(model.controller(), {});
   model.run_for(10ms);
-  EXPECT_EQ(ask(first).outcome, Outcome::acknowledged);
+  EXPECT_EQ(ask_until_available(first).outcome, Outcome::acknowledged);
   EXPECT_EQ(playing(0), current);
 }
 

@@ -31,7 +31,7 @@ class LateRetries : public AtTheDesk {
   }
 
   void expect_both_are_known(Duration wait = 500ms) {
-    EXPECT_EQ(ask(swapped, wait).outcome, Outcome::acknowledged) << "that was its last word";
+    EXPECT_EQ(ask_until_available(swapped, wait).outcome, Outcome::acknowledged) << "that was its last word";
     EXPECT_EQ(ask(added, wait).outcome, Outcome::acknowledged);
     EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
   }

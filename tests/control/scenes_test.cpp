@@ -483,7 +483,7 @@ TEST_F(Scenes, OneThatMayLackTheShareOfARackThatIsAwaySaysSo) {
   model.node(2).cut = {true, true};
   model.controller().reboot();
   model.run_for(100ms);
-  EXPECT_EQ(desk().scenes().at(0).unheard, "");
+  EXPECT_EQ(desk().scenes().at(0).unheard, rack(2));
   reboot_with(model.controller(), {});
   model.run_for(100ms);
   EXPECT_EQ(desk().scenes().at(0).unheard, rack(2));

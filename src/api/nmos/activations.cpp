@@ -261,7 +261,8 @@ void Connections::keep_crews_patches() {
         continue;
       }
       const std::string armed = request_for_part(ticket->request, part.outputs.first);
-      const control::Request request{armed + "-withdrawn", ticket->who, control::Withdraw{armed}};
+      const control::Request request{
+          .id = armed + "-withdrawn", .who = ticket->who, .action = control::Withdraw{armed}, .has_new_id = true};
       service_.hatch.ask([request](control::ControllerApi& desk) { return desk.submit(request); }, [](const Reply&) {});
     }
   }

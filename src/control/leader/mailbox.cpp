@@ -17,7 +17,9 @@ Result<std::size_t> Mailbox::load(const Contents& store, std::size_t outputs, Lo
     if (!stored) return void(unsaved_.insert(number));
     is_understood &= is_valid(stored->op());
     const proto::Op& op = stored->op();
-    insert(number, {op, stored->admitted(), is_timed(op), true, op.has_accepted() ? std::nullopt : std::optional(now)},
+    insert(number,
+           {op, stored->admitted(), is_timed(op), true, op.has_accepted() ? std::nullopt : std::optional(now),
+            stored->first_tried()},
            outputs);
     note_progress();
   });
@@ -115,6 +117,7 @@ void Mailbox::begin_save(Transaction& transaction) {
     *stored.mutable_op() = entry->second.op;
     stored.mutable_op()->clear_batch();
     stored.set_admitted(entry->second.admitted);
+    stored.set_first_tried(entry->second.first_tried);
     value = to_stored(stored);
   }
 }

@@ -27,6 +27,7 @@ class Mailbox {
     bool awaits_timer = false;           ///< the SceneTimer has yet to let it go
     bool inherited = false;              ///< this leader found it in the store
     std::optional<LocalTime> undated{};  ///< when it came, if show time was not known then
+    Version first_tried = 0;             ///< as in proto::MailEntry
     std::size_t weight = 0;
   };
   using Entries = std::map<std::uint64_t, Entry>;

@@ -74,8 +74,8 @@ class Mirror {
   /// It has not been heard, and may have routes, cues and scenes that the store is known to have lost.
   bool is_in_doubt() const { return sessions_.may_be_old() && device_.outputs > 0; }
   void note_old_store();
-  /// It has not been heard, and nothing shows that the store has all that it holds.
-  bool may_have_more() const { return is_in_doubt() || (device_.outputs > 0 && !has_served() && !is_new_); }
+  /// This leader has not heard it. An old store looks like a current one, so it may hold more than its mirror.
+  bool may_have_more() const { return device_.outputs > 0 && !has_been_live() && (!is_new_ || is_in_doubt()); }
   /// The receiver fell silent while this leader was cut off, so the leader of another store may have patched it.
   bool may_have_changed_leader() const { return may_have_changed_leader_; }
   void note_lost_contact() { may_have_changed_leader_ = has_been_live_ && device_.outputs > 0; }

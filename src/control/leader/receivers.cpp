@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/codec.hpp"
+#include "control/leader/late_retry.hpp"
 #include "control/table/edit.hpp"
 #include "control/table/settings.hpp"
 #include "control/table/step.hpp"
@@ -196,6 +197,10 @@ const Mirror* Receivers::unheard() const {
   return nullptr;
 }
 
+bool Receivers::may_soon_be_live(const Mirror& mirror, LocalTime now) const {
+  return now - opened_ < kTimeToBeHeard || (mirror.link().reachable(now) && (!is_founded_ || runs_the_show(mirror)));
+}
+
 void Receivers::note_cut_off(bool is_cut_off, LocalTime now) {
   std::erase_if(beyond_a_split_,
                 [this](Uid uid) { return !at(uid).may_have_changed_leader() || at(uid).device().removed; });
@@ -246,7 +251,7 @@ Duration Receivers::sending_time(const std::vector<Uid>& receivers) const {
 
 // ---- Mailboxes
 
-void Receivers::enqueue(Uid receiver, proto::Op op, bool admitted, LocalTime now) {
+void Receivers::enqueue(Uid receiver, proto::Op op, bool admitted, LocalTime now, Version first_tried) {
   const std::optional<ShowTime> time = time_.time_despite_slow_reports(now);
   if (time) op.set_accepted(media::sample_at(*time).n);
   if (time && op.has_show() && show_accepted_) op.set_accepted(std::min(op.accepted(), show_accepted_->n));
@@ -255,7 +260,8 @@ void Receivers::enqueue(Uid receiver, proto::Op op, bool admitted, LocalTime now
   if (is_of_mutes(op)) early_mutes_.review(receiver);
   const bool may_join = (op.has_patch() && !is_of_mutes(op)) || op.has_recall();
   Mirror& mirror = mirrors_.at(receiver);
-  mirror.push({std::move(op), admitted || !may_join, is_timed, false, time ? std::nullopt : std::optional(now)});
+  mirror.push(
+      {std::move(op), admitted || !may_join, is_timed, false, time ? std::nullopt : std::optional(now), first_tried});
   if (may_join) claim(mirror);
   touch(receiver);
 }
@@ -355,6 +361,8 @@ void Receivers::clear_entries(Mirror& mirror, LocalTime now) {
       if (const auto time = entry.undated ? time_.show_time(*entry.undated) : std::nullopt)
         entry.op.set_accepted(media::sample_at(std::max(*time, ShowTime{})).n);
       if (!*room) end(entry.op, refusal_of(Refusal::overload, room->error().message));
+      if (entry.first_tried != 0 && !fit_behind_later_requests(entry, mirror, mirrors_))
+        end(entry.op, ending_of(proto::Receipt::SUPERSEDED, "a later request reached it first"));
       if (entry.op.has_show()) name_sources(entry.op, mirror, plant_);
     };
     mirror.clear_next(complete, now);

@@ -60,6 +60,8 @@ class Receivers {
 
   /// A receiver that has not been live under this leader. Null if there is none.
   const Mirror* unheard() const;
+  /// Whether this leader has only just begun, or is attaching that receiver.
+  bool may_soon_be_live(const Mirror& mirror, LocalTime now) const;
 
   /// This leader is cut off while it does not hear most keepers, in a plant that another controller could lead.
   void note_cut_off(bool is_cut_off, LocalTime now);
@@ -89,7 +91,7 @@ class Receivers {
   Duration sending_time(const std::vector<Uid>& receivers) const;
 
   /// Puts `op` into the mailbox. Unless it is `admitted`, the links' room is checked when its turn comes.
-  void enqueue(Uid receiver, proto::Op op, bool admitted, LocalTime now);
+  void enqueue(Uid receiver, proto::Op op, bool admitted, LocalTime now, Version first_tried = 0);
 
   /// Makes an entry leave only a receipt, unless it may have been sent.
   void cancel(Uid receiver, RequestKey request, std::uint64_t digest, const proto::Op::End& end);

@@ -110,16 +110,6 @@ std::vector<const RequestLog::Entry*> RequestLog::pending() const {
   return pending;
 }
 
-std::vector<const RequestLog::Entry*> RequestLog::last_ended(const std::function<bool(const Entry&)>& chosen,
-                                                             std::size_t most) const {
-  std::vector<const Entry*> found;
-  for (auto each = entries_.rbegin(); each != entries_.rend() && found.size() < most; ++each) {
-    const Entry& entry = each->second;
-    if (chosen(entry) && !is_open(entry) && entry.reply.outcome != Outcome::unavailable) found.push_back(&entry);
-  }
-  return found;
-}
-
 Reply RequestLog::as_told(const Entry& entry) const {
   const Reply& reply = entry.reply;
   if (reply.outcome == Outcome::pending || !is_unsaved(number_of(entry))) return reply;

@@ -31,12 +31,10 @@ class RequestLog {
     bool awaits_all = false;                 ///< no answer until every receiver has been live under this leader
     std::string recalls{};                   ///< as in LogEntry
     std::string withdraws{};
-    bool is_half_done = false;                    ///< as in Request
-    std::string unticketed_scene{};               ///< that it is for, if no ticket would stop a late copy
-    std::vector<std::string> unticketed_names{};  ///< likewise, a patch's first few names and patterns of receivers
-    RequestKey follows = 0;                       ///< as in Request
-    bool awaits_keepers = false;                  ///< another store may have ended it, or may yet
-    bool may_have_run = false;                    ///< and so has any trace of that try at its receivers
+    bool is_half_done = false;    ///< as in Request
+    RequestKey follows = 0;       ///< as in Request
+    bool awaits_keepers = false;  ///< another store may have ended it, or may yet
+    bool may_have_run = false;    ///< and so has any trace of that try at its receivers
   };
 
   explicit RequestLog(Kind kind) : kind_(kind) {}
@@ -64,9 +62,6 @@ class RequestLog {
 
   /// Those that have no outcome yet, oldest first.
   std::vector<const Entry*> pending() const;
-
-  /// The last few that have ended, and are `chosen`.
-  std::vector<const Entry*> last_ended(const std::function<bool(const Entry&)>& chosen, std::size_t most) const;
 
   /// An outcome is told only once the store holds it. Until then the request reads as pending.
   Reply as_told(const Entry& entry) const;

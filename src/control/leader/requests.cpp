@@ -1,8 +1,9 @@
 #include "control/leader/requests.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
-#include "base/pattern.hpp"
 #include "control/table/edit.hpp"
 #include "control/table/settings.hpp"
 #include "control/table/step.hpp"
@@ -12,7 +13,6 @@ namespace {
 
 using proto::Receipt;
 
-constexpr std::size_t kMostPassedOn = 32;
 constexpr char kIdReused[] = "its id has been used for another request; give each request an id of its own";
 
 Reply unavailable(std::string reason) { return {.outcome = Outcome::unavailable, .reason = std::move(reason)}; }
@@ -31,17 +31,8 @@ bool is_of_a_scene(const Request& request) {
   return is_for_all(request) && !std::holds_alternative<Withdraw>(request.action);
 }
 
-std::string scene_of(const Action& action) {
-  if (const auto* save = std::get_if<SaveScene>(&action)) return save->name;
-  if (const auto* recall = std::get_if<RecallScene>(&action)) return recall->name;
-  const auto* deletion = std::get_if<DeleteScene>(&action);
-  return deletion ? deletion->name : "";
-}
-
-std::vector<std::string> first_names_in(const Request& request) {
-  constexpr std::ptrdiff_t kMost = 8;
-  const std::set<std::string_view> names = receiver_names(request);
-  return {names.begin(), std::next(names.begin(), std::min(kMost, std::ssize(names)))};
+bool mutes_any(const Request& request) {
+  return is_of_mutes(request) && std::ranges::any_of(std::get<Patch>(request.action).settings, &OutputEdit::value);
 }
 
 /// Saves copying the routes of a restore, which play no part in its digest.
@@ -213,17 +204,41 @@ Reply Requests::begin(const Try& asked) {
     return reject(asked, sound.error(),
                   sound.error().refusal == Refusal::overload && !std::as_const(show_).applies().leaving().empty());
   if (patch && patch->hold == Hold::after_checks) return unavailable(kHeld);
-  if (awaits_keepers(asked))
-    return unavailable("the show's keepers may have refused an earlier try, and have not been heard yet");
+  if (std::string why = who_must_be_heard(asked, *parts); !why.empty()) return unavailable(std::move(why));
   const std::vector<Uid> listed = receivers_in(*parts);
   return queue(asked, listed, std::move(*parts), true);
 }
 
-/// Only the keepers may know that an earlier try was refused. Those that are off must stop no patch.
-bool Requests::awaits_keepers(const Try& asked) const {
-  if (asked.request.emergency || is_of_mutes(asked.request)) return false;
-  return outcomes_.may_have_ended(asked.key) && !show_.has_read_keepers() &&
-         (show_.may_be_old(asked.now) || std::as_const(show_).applies().has_most_keepers());
+/// A store cannot tell that it is old. So a possible repeat waits for all who could remember it, and an edit of several
+/// receivers for one that might refuse it. Empty if the request can start.
+std::string Requests::who_must_be_heard(const Try& asked, const Parts& parts) const {
+  if (mutes_any(asked.request)) return {};
+  const bool may_be_a_copy = !asked.request.is_known_to_be_open();
+  const bool may_have_ended = outcomes_.may_have_ended(asked.key);
+  const char* if_new = asked.request.ticket ? "if it is a new request, give it a new id"
+                                            : "if it is a new request, send it with a ticket, or with no id";
+  const auto is_this_leaders = [](const auto& it) { return it.second.op.request() != 0 && !it.second.inherited; };
+  for (const auto& [uid, mirror] : receivers_.mirrors()) {
+    if (!receivers_.may_have_more(mirror)) continue;
+    const bool has_a_part = parts.size() > 1 && parts.contains(uid);
+    // The others would take a retry after what has been asked since, and this receiver may have taken it before.
+    if (may_be_a_copy || (has_a_part && outcomes_.is_retry(asked.key) &&
+                          (may_have_ended || std::ranges::any_of(mirror.mailbox().entries(), is_this_leaders))))
+      return fmt::format("{} may have taken an earlier try, and has not been heard yet: {}; or, {}",
+                         mirror.device().name, kIfItIsAbsent, if_new);
+    if (has_a_part && (mirror.is_in_doubt() || receivers_.may_soon_be_live(mirror, asked.now)) &&
+        std::ranges::any_of(parts.at(uid).patch().edits(), is_stopped_by_a_lock))
+      return fmt::format(
+          "{} has not been heard yet, and may have a lock on those outputs: switch it on, or leave it out",
+          mirror.device().name);
+  }
+  if (!(may_be_a_copy || may_have_ended) || show_.has_read_keepers()) return {};
+  const std::vector<std::string> keepers = show_.boxes().unheard_keepers();
+  return fmt::format(
+      "the show's keepers may have refused an earlier try, and {} not been heard yet: switch most of them on, or run "
+      "`corvane show apply FILE --switched-off '*'`; or, {}",
+      keepers.empty() ? "have" : fmt::format("{} {}", fmt::join(keepers, ", "), keepers.size() == 1 ? "has" : "have"),
+      if_new);
 }
 
 /// While the write of an apply is open, nothing may come to use what it removes, or the outputs or room it needs.
@@ -310,7 +325,7 @@ Reply Requests::resume(const Try& asked, const Traces& traces) {
     if (op.scheduled() && traces.at) op.set_at(*traces.at);
   }
   parts.merge(ended);
-  return queue(asked, listed, std::move(parts), false, is_refusal ? traces.ending : std::nullopt);
+  return queue(asked, listed, std::move(parts), false, is_refusal ? traces.ending : std::nullopt, traces.accepted);
 }
 
 /// A refusal says that nothing changed, and only its receivers know whether the store has lost an earlier try.
@@ -402,64 +417,8 @@ Checked<> Requests::make_room(const Parts& parts, LocalTime now) {
   return {};
 }
 
-/// For receivers that a late copy of the request would now reach. If that has no ticket, only a receipt can stop it
-/// once the store is lost.
-void Requests::pass_on_receipt(const RequestLog::Entry& entry, const std::vector<Uid>& newcomers, LocalTime now) {
-  const RequestKey key = key_of(entry.reply.id);
-  const auto has_it = [&](const auto& each) { return each.second.receipt(key, entry.digest) != nullptr; };
-  const auto witness = std::ranges::find_if(receivers_.mirrors(), has_it);
-  if (witness == receivers_.mirrors().end()) return;
-  const std::span<const Uid> list = witness->second.table().receivers(*witness->second.receipt(key, entry.digest));
-  proto::Op op;
-  op.set_request(key);
-  op.set_digest(entry.digest);
-  set_receivers(op, {list.begin(), list.end()});
-  *op.mutable_end() = entry.reply.outcome == Outcome::refused ? refusal_of(entry.reply.refusal, entry.reply.reason)
-                                                              : ending_of(Receipt::NO_PART);
-  for (const Uid uid : newcomers) {
-    const Mirror& mirror = receivers_.at(uid);
-    const bool lacks_it = !mirror.table().receipt(key) && !mirror.mailbox().find(key, entry.digest);
-    const bool has_room = mirror.mailbox().requests() < kMostPassedOn * 2;
-    if (lacks_it && has_room && !std::ranges::binary_search(list, uid)) receivers_.enqueue(uid, op, true, now);
-  }
-}
-
-void Requests::pass_on_receipts(const std::string& scene, const Parts& parts, LocalTime now) {
-  std::vector<Uid> members;
-  for (const auto& [uid, part] : parts) {
-    if (part.has_save()) members.push_back(uid);
-  }
-  const auto is_its = [&](const RequestLog::Entry& it) { return it.unticketed_scene == scene; };
-  for (const RequestLog* log : {&outcomes_.log(), &outcomes_.refusals()}) {
-    for (const RequestLog::Entry* entry : log->last_ended(is_its, kMostPassedOn)) pass_on_receipt(*entry, members, now);
-  }
-}
-
-void Requests::follow_show(LocalTime now) {
-  constexpr std::size_t kMostNewcomers = 64;
-  intake_.index_names();
-  const bool is_first = names_.empty();
-  std::vector<Uid> newcomers;
-  for (const auto& [uid, mirror] : receivers_.mirrors()) {
-    const Plant::Device& device = mirror.device();
-    const std::string name = device.removed || device.outputs == 0 ? "" : device.name;
-    if (std::exchange(names_[uid], name) != name && !name.empty() && newcomers.size() < kMostNewcomers)
-      newcomers.push_back(uid);
-  }
-  if (is_first || newcomers.empty()) return;
-  const auto has_names = [](const RequestLog::Entry& it) { return !it.unticketed_names.empty(); };
-  for (const RequestLog::Entry* entry : outcomes_.log().last_ended(has_names, 8 * kMostPassedOn)) {
-    std::vector<Uid> reached;
-    std::ranges::copy_if(newcomers, std::back_inserter(reached), [&](Uid uid) {
-      return std::ranges::any_of(entry->unticketed_names,
-                                 [&](const std::string& it) { return matches(it, names_[uid]); });
-    });
-    if (!reached.empty()) pass_on_receipt(*entry, reached, now);
-  }
-}
-
 Reply Requests::queue(const Try& asked, const std::vector<Uid>& listed, Parts parts, bool is_vetted,
-                      const std::optional<proto::Op::End>& refusal) {
+                      const std::optional<proto::Op::End>& refusal, Version first_tried) {
   if (const Checked<> room = make_room(parts, asked.now); !room) return unavailable(room.error().reason);
   const Request& request = asked.request;
   RequestLog::Entry entry = entry_for(asked);
@@ -467,11 +426,6 @@ Reply Requests::queue(const Try& asked, const std::vector<Uid>& listed, Parts pa
   entry.patched_at = request.at ? request.at : entry.time;
   if (const auto* recall = std::get_if<RecallScene>(&request.action)) entry.recalls = recall->name;
   if (const auto* withdrawal = std::get_if<Withdraw>(&request.action)) entry.withdraws = withdrawal->request;
-  if (!request.ticket) entry.unticketed_scene = scene_of(request.action).substr(0, kLongestName);
-  if (std::holds_alternative<Patch>(request.action) && !request.ticket && !refusal)
-    entry.unticketed_names = first_names_in(request);
-  if (const auto* save = std::get_if<SaveScene>(&request.action); save && !refusal)
-    pass_on_receipts(save->name, parts, asked.now);
   entry.receivers = listed;
   std::ranges::sort(entry.receivers, {}, [&](Uid uid) { return receivers_.at(uid).device().node; });
   for (const Uid uid : entry.receivers) entry.reply.receivers.push_back({.receiver = receivers_.at(uid).device().name});
@@ -495,7 +449,7 @@ Reply Requests::queue(const Try& asked, const std::vector<Uid>& listed, Parts pa
   for (auto& [uid, op] : parts) {
     op.MergeFrom(common);
     if (op.has_at()) entry.reply.at = {op.at()};
-    receivers_.enqueue(uid, std::move(op), is_vetted && receivers_.at(uid).has_been_live(), asked.now);
+    receivers_.enqueue(uid, std::move(op), is_vetted && receivers_.at(uid).has_been_live(), asked.now, first_tried);
   }
   return outcomes_.add(std::move(entry), request.is_known_to_be_open(), asked.now);
 }

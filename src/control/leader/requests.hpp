@@ -1,8 +1,6 @@
 // The one path of every request: look its id up, else queue it or its refusal, and answer from the receipts.
 #pragma once
 
-#include <map>
-#include <set>
 #include <vector>
 
 #include "control/leader/intake.hpp"
@@ -16,7 +14,7 @@ class Requests {
       : receivers_(receivers), show_(show_leader), outcomes_(outcomes), intake_(show, receivers) {}
 
   /// Call it when the show has changed.
-  void follow_show(LocalTime now);
+  void follow_show() { intake_.index_names(); }
 
   /// If there is an `obstacle`, only the log can answer, and anything else is unavailable for that reason.
   Reply submit(const Request& request, const std::string& obstacle, LocalTime now);
@@ -47,20 +45,17 @@ class Requests {
   Reply resume(const Try& asked, const Traces& traces);
   Reply reject(const Try& asked, const Rejection& rejection, bool is_by_the_show);
   Reply record(const Try& asked, Reply outcome);
-  bool awaits_keepers(const Try& asked) const;
+  std::string who_must_be_heard(const Try& asked, const Parts& parts) const;
   Checked<> make_room(const Parts& parts, LocalTime now);
   std::string obstacle_to(const Parts& parts) const;
   RequestLog::Entry entry_for(const Try& asked) const;
-  void pass_on_receipt(const RequestLog::Entry& entry, const std::vector<Uid>& newcomers, LocalTime now);
-  void pass_on_receipts(const std::string& scene, const Parts& parts, LocalTime now);
   Reply queue(const Try& asked, const std::vector<Uid>& listed, Parts parts, bool is_vetted,
-              const std::optional<proto::Op::End>& refusal = {});
+              const std::optional<proto::Op::End>& refusal = {}, Version first_tried = 0);
 
   Receivers& receivers_;
   ShowLeader& show_;
   Outcomes& outcomes_;
   Intake intake_;
-  std::map<Uid, std::string> names_;  ///< of the receivers
 };
 
 }  // namespace corvane::control

@@ -37,7 +37,7 @@ Result<> Term::load(const Contents& store, LocalTime now) {
   if (*damaged > 0)
     damage_ = fmt::format("{} of the store's records were corrupt: routes and scenes come from the devices", *damaged);
   receivers_.follow(*show_.stored(), show_.is_founded(), false, now);
-  requests_.follow_show(now_);
+  requests_.follow_show();
   return {};
 }
 
@@ -57,7 +57,7 @@ bool Term::has_requests() const {
 
 void Term::on_show_changed(bool is_from_nodes) {
   receivers_.follow(*show_.stored(), show_.is_founded(), is_from_nodes, now_);
-  requests_.follow_show(now_);
+  requests_.follow_show();
   outcomes_.review_all();
   events_.emplace_back(ShowChanged{show_.id().version});
 }

@@ -74,6 +74,14 @@ bool BoxDirectory::has_heard_all() const {
          std::ranges::all_of(by_uid_, [&](const auto& each) { return each.second->removed || box_of(each.first); });
 }
 
+std::vector<std::string> BoxDirectory::unheard_keepers() const {
+  std::vector<std::string> names;
+  for (const Member& it : show_.members) {
+    if (it.is_keeper && !it.removed && !box_of(it.uid)) names.push_back(it.name);
+  }
+  return names;
+}
+
 bool BoxDirectory::has_listened_since_silence(LocalTime now) const {
   const auto has_reported = [&](const auto& each) {
     const Box* box = box_of(each.first);

@@ -57,6 +57,8 @@ class BoxDirectory {
   /// The devices and grandmasters that are not removed.
   std::size_t places() const { return places_; }
   bool has_heard_all() const;
+  /// The names of the keepers that this leader has never heard.
+  std::vector<std::string> unheard_keepers() const;
   bool has_just_opened(LocalTime now) const { return now - opened_ < kListening; }
 
   /// Whether every box that is running has had time to report, since the first did.
