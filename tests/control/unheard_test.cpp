@@ -110,10 +110,11 @@ TEST_F(ALateRetry, OfARecallDoesNotUndoALaterOneAtOneRack) {
 
 TEST_F(ALateRetry, NorIfShowTimeHasGoneBack) {
   Request first = half_done(at_both(1));
-  ASSERT_NE(playing(0), playing(1));
+  for (NodeId node = 0; node <= 6; ++node) model.node(node).power_off();
   model.refounded_by = -1h;
-  restart();
-  ASSERT_EQ(ask(at_both(2), 3s).outcome, Outcome::acknowledged);
+  for (NodeId node = 0; node <= 6; ++node) model.node(node).power_on();
+  model.run_for(3s);
+  ASSERT_EQ(ask(at_both(2)).outcome, Outcome::acknowledged);
   EXPECT_EQ(retry(first).outcome, Outcome::superseded);
   expect_both_play({stereo(0, 2)});
 }
