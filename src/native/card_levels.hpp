@@ -11,7 +11,7 @@ namespace corvane::native {
 class CardLevels {
   struct alignas(8) Level {
     media::OutputLevel level;
-    std::uint32_t jumps = 0;  ///< counts the changes that were not to be ramped
+    std::uint16_t jumps = 0;  ///< counts the changes that were not to be ramped
 
     bool operator==(const Level&) const = default;
   };
@@ -37,7 +37,8 @@ class CardLevels {
   // For control. An output need not have its port yet.
 
   void set_level(std::size_t output, media::OutputLevel level, bool is_ramped) {
-    if (output < levels_.size()) levels_[output].set({level, levels_[output].get().jumps + (is_ramped ? 0 : 1)});
+    if (output >= levels_.size()) return;
+    levels_[output].set({level, static_cast<std::uint16_t>(levels_[output].get().jumps + (is_ramped ? 0 : 1))});
   }
 
   void set_tone(std::size_t output, const media::Tone& tone) {

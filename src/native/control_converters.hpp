@@ -44,7 +44,7 @@ class ControlConverters final : public platform::Converters, private recording::
 
   void set_level(media::OutputId output, media::OutputLevel level, bool is_ramped) override {
     if (card_) card_->levels().set_level(output, level, is_ramped);
-    if (ports_) ports_->outputs.set_level(output, level, is_ramped, ports_->count());
+    if (ports_) ports_->set_level(output, level, is_ramped);
     recorded_.set_level(output, level, is_ramped);
   }
 

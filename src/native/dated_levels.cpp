@@ -40,7 +40,7 @@ void DatedLevels::take_up(media::SampleTime sample, bool is_ramped) {
   stage_.set_level(read_.level, is_ramped);
 }
 
-void DatedLevels::process(media::SampleTime first, std::span<float> samples) {
+void DatedLevels::process(media::SampleTime first, std::span<float> samples, std::uint8_t* marks) {
   // Ramps and tones run only as samples are read, so a reader that has been away finds them where they are by now.
   const bool has_jumped = std::abs(first - read_until_) > media::samples_in(media::kLevelRamp);
   if (has_jumped) take_up(first, false);
@@ -57,6 +57,7 @@ void DatedLevels::process(media::SampleTime first, std::span<float> samples) {
       frames = std::min(frames, next->from - first);
     }
     stage_.process(samples.first(frames));
+    if (marks != nullptr && read_.level.muted) std::fill_n(marks + (first - began), frames, 1);
     samples = samples.subspan(frames);
     first.n += frames;
   }

@@ -17,8 +17,8 @@ class DatedLevels {
   void set_level(media::OutputLevel level, bool is_ramped);
   void set_tone(const media::Tone& tone);
 
-  /// For the one reader. `samples` begin at `first`.
-  void process(media::SampleTime first, std::span<float> samples);
+  /// For the one reader. `samples` begin at `first`. Unless `marks` is null, it gets a 1 for each that is muted.
+  void process(media::SampleTime first, std::span<float> samples, std::uint8_t* marks = nullptr);
 
  private:
   /// All that holds from one change on.

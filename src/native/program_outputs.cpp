@@ -71,6 +71,7 @@ std::size_t ProgramOutputs::take_audio(std::size_t output, media::SampleTime fir
   std::array<float, 256> buffer;
   for (std::size_t done = 0; done < frames;) {
     const std::span<float> piece = std::span(buffer).first(std::min(buffer.size(), frames - done));
+    std::uint8_t* const marks = is_missing;
     for (float& level : piece) {
       const std::optional<std::int32_t> held = own.sound.take_late(first);
       const bool sounds = held && !is_muted(first);
@@ -80,7 +81,7 @@ std::size_t ProgramOutputs::take_audio(std::size_t output, media::SampleTime fir
       ++first.n;
     }
     media::SampleTime sample = first - std::ssize(piece);
-    own.levels.process(sample, piece);
+    own.levels.process(sample, piece, marks);
     for (float level : piece) {
       if (is_muted({sample.n++})) level = 0;  // the levels may have added a tone
       samples[done++ * stride] =

@@ -32,7 +32,7 @@ class ProgramOutputs {
   std::size_t size() const { return outputs_.all().size(); }
 
   /// Writes `frames` samples, `stride` apart, in the top 24 bits. Returns how many had not come, and are silence.
-  /// `is_missing` says which.
+  /// `is_missing` says which, and which were muted.
   std::size_t take_audio(std::size_t output, media::SampleTime first, std::size_t frames, std::int32_t* samples,
                          std::size_t stride, std::uint8_t* is_missing = nullptr);
 

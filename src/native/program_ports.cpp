@@ -30,6 +30,11 @@ void ProgramPorts::follow(const control::NodeSettings& settings) {
   outputs.grow_to(settings.outputs, user_ == User::program);
 }
 
+void ProgramPorts::set_level(media::OutputId output, media::OutputLevel level, bool is_ramped) {
+  if (user_ == User::recorder) level.muted = level.is_restoring;
+  outputs.set_level(output, level, is_ramped, count());
+}
+
 void ProgramPorts::set_time(recording::WordClock::Tick tick) {
   if (tick.reading != ShowTime{}) count_ahead_ = Duration{tick.reading.ns - tick.at.ns};
 }

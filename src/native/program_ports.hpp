@@ -13,7 +13,7 @@ namespace corvane::native {
 /// It outlives the node. Unlike a sound card it has no crystal of its own, so nothing is resampled.
 class ProgramPorts {
  public:
-  /// A recorder supplies no inputs, and wants no pictures.
+  /// A recorder supplies no inputs, wants no pictures, and is not silenced by the crew's mutes.
   enum class User : std::uint8_t { program, recorder };
 
   explicit ProgramPorts(User user) : user_(user) {}
@@ -23,6 +23,7 @@ class ProgramPorts {
   // For the node.
 
   void follow(const control::NodeSettings& settings);
+  void set_level(media::OutputId output, media::OutputLevel level, bool is_ramped);
   void set_time(recording::WordClock::Tick tick);
   void set_map(SampleMap map);
   void set_clock_status(const timing::ClockStatus& status);
