@@ -67,7 +67,7 @@ Result<std::unique_ptr<SoundFile>> SoundFile::open(const std::filesystem::path& 
   const SndfileHandle& sound = opened->sound_;
   if (sound.frames() <= 0) return fail("{} holds no samples; give a file with some sound in it", file.string());
   opened->file_channels_ = sound.channels();
-  opened->same_at_ = opened->stamp_;
+  opened->opened_at_ = opened->same_at_ = opened->stamp_;
   opened->frames_ = opened->frames_now_;
   opened->frame_bytes_ = channels * media::kSampleBytes;
   opened->blocks_ = std::vector<Block>((opened->frames_ + kBlockFrames - 1) / kBlockFrames);
@@ -93,7 +93,7 @@ Result<> SoundFile::decode(std::size_t block, std::vector<std::uint8_t>& bytes) 
   }
   const std::size_t digest = std::hash<std::string_view>{}({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
   std::optional<std::size_t>& known = blocks_[block].digest;
-  if (was_written_ && known && known != digest) {
+  if (stamp_ != opened_at_ && known && known != digest) {
     same_at_.reset();
     std::erase(sounding_, block);
     sounding_.insert(sounding_.begin(), block);
@@ -105,7 +105,8 @@ Result<> SoundFile::decode(std::size_t block, std::vector<std::uint8_t>& bytes) 
 }
 
 /// By its old header, a file that has been written over could be loud noise. But it may only have been copied again, so
-/// it plays on if samples of all that has been read of it are the same, until it comes to a block that is not.
+/// it plays on if samples of all that has been read of it are the same, until it comes to a block that is not, or that
+/// it has never read and so cannot compare.
 Result<> SoundFile::read_again() {
   constexpr std::size_t kSamples = 16;
   Result<> same = read_header();
@@ -113,7 +114,6 @@ Result<> SoundFile::read_again() {
   if (std::cmp_not_equal(sound_.channels(), file_channels_))
     return fail("{} no longer has {} channels", path_.string(), file_channels_);
   if (frames_now_ != frames_) return written_over(path_, "another length");
-  was_written_ = true;
   std::vector<std::uint8_t> unused;
   for (std::size_t each = 0; same && each < sounding_.size(); each += sounding_.size() / kSamples + 1)
     same = decode(sounding_[each], unused);
@@ -125,6 +125,7 @@ Result<> SoundFile::load(std::size_t block) {
   Block& own = blocks_[block];
   if (own.bytes.empty()) {
     if (Result<> same = stamp_ == read_stamp() && stamp_ == same_at_ ? Result<>() : read_again(); !same) return same;
+    if (stamp_ != opened_at_ && !own.digest) return written_over(path_, "what may be another sound");
     std::vector<std::uint8_t> bytes;
     if (Result<> decoded = decode(block, bytes); !decoded) return decoded;
     own.bytes = std::move(bytes);

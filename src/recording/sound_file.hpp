@@ -67,7 +67,7 @@ class SoundFile {
   std::vector<std::size_t>
       sounding_;                  ///< the blocks that have been read, but for silent ones. One that differs goes first
   std::optional<Stamp> same_at_;  ///< when the file was last known to hold the sound that it was opened with
-  bool was_written_ = false;      ///< since it was opened
+  std::optional<Stamp> opened_at_;
   bool is_whole_ = false;
 };
 

@@ -23,6 +23,7 @@ struct ASoundFile : testing::Test {
 TEST_F(ASoundFile, ThatIsWrittenOverIsNotPlayedAtItsOldLength) {
   write(10'000);
   const std::unique_ptr<SoundFile> file = SoundFile::open(path, 1).value();
+  ASSERT_TRUE(file->keep_only({0}) && file->keep_only({}));
   write(20'000);
   const Result<> loaded = file->keep_only({0});
   ASSERT_FALSE(loaded);
@@ -34,7 +35,7 @@ TEST_F(ASoundFile, ThatIsWrittenOverIsNotPlayedAtItsOldLength) {
 TEST_F(ASoundFile, ThatIsWrittenOverAtTheSameLengthPlaysOnOnlyIfItsSoundIsTheSame) {
   write(20'000);
   const std::unique_ptr<SoundFile> file = SoundFile::open(path, 1).value();
-  ASSERT_TRUE(file->keep_only({0}));
+  ASSERT_TRUE(file->keep_only({10'000}) && file->keep_only({0}));
   const auto opened = std::filesystem::last_write_time(path);
   write(20'000, 2);
   std::filesystem::last_write_time(path, opened + std::chrono::seconds(1));
@@ -80,10 +81,20 @@ TEST_F(AnEditedSoundFile, StopsAtOneChangedSampleThatItHasPlayedBeforeUntilThatI
   EXPECT_TRUE(loads(7));
 }
 
-TEST_F(AnEditedSoundFile, DISABLED_StopsAtAChangeInAPartThatItHasYetToRead) {
+TEST_F(AnEditedSoundFile, StopsAtAChangeInAPartThatItHasYetToRead) {
   ASSERT_TRUE(loads(0));
   set_first_sample(7, 2);
   EXPECT_FALSE(loads(7));
+  EXPECT_FALSE(loads(7)) << "the first try must not count as a reading";
+}
+
+TEST_F(AnEditedSoundFile, PlaysItsOwnSoundToTheEndIfANewFileTakesItsName) {
+  ASSERT_TRUE(loads(0));
+  std::filesystem::remove(path);
+  write(kBlocks * SoundFile::kBlockFrames, 2);
+  std::array<std::uint8_t, 3> sample{};
+  ASSERT_TRUE(loads(7) && file->read(7 * SoundFile::kBlockFrames, sample));
+  EXPECT_THAT(sample, testing::ElementsAre(0, 1, 0));
 }
 
 TEST_F(ASoundFile, WhoseHeaderCountsOnlyAPartOfItIsRefusedByItsSenderToo) {
