@@ -8,6 +8,7 @@
 #include <fstream>
 #include <set>
 #include <sstream>
+#include <utility>
 
 #include "base/text.hpp"
 #include "control/codec.hpp"
@@ -132,7 +133,8 @@ class WatchedKeys final : public control::KeyStore {
 
   void follow(const Keyring& read) {
     const Keyring& latest = used_ && (follows(*used_, read) || conflict_with(read)) ? *used_ : read;
-    if (latest != ring()) replace(latest);
+    // A rehearsal changes the keys with replace(), which only news from the file may undo.
+    if (std::exchange(followed_, latest) != latest) replace(latest);
   }
 
   /// A generation that no box has may still be taken back. A failed write is tried again at the next call.
@@ -147,6 +149,7 @@ class WatchedKeys final : public control::KeyStore {
   fs::path file_;
   fs::path copy_;
   std::optional<Keyring> used_;  ///< what `copy_` holds
+  Keyring followed_ = ring();
 };
 
 class SavedKeys final : public control::KeyStore {

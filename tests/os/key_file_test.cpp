@@ -57,6 +57,17 @@ TEST_F(DeployedKeys, NoEarlierFileUndoesAChangeWhereItWasMade) {
   }
 }
 
+TEST_F(DeployedKeys, AFileThatHasNotChangedDoesNotUndoARehearsalsChange) {
+  copy_in({first});
+  const auto running = watch_key_file(file, read_key_file(file).value());
+  running->replace({"", {first, second}, 7});
+  EXPECT_EQ(running->reload(1), "");
+  EXPECT_EQ(running->ring().generations, (Generations{first, second}));
+  copy_in({first, other_second});
+  EXPECT_EQ(running->reload(1), "");
+  EXPECT_EQ(running->ring().generations, (Generations{first, other_second}));
+}
+
 TEST_F(DeployedKeys, NoEarlierFileUndoesAChangeThatWasCopiedIn) {
   for (std::size_t step = 1; step < steps.size(); ++step) {
     copy_in(steps[step]);
