@@ -60,21 +60,42 @@ CardInputs with_remembered(CardInputs used, const CardInputs& remembered) {
   return used;
 }
 
-/// By the StreamIds of `next`. A stream that is added again has the inputs of the last one of its name.
-std::vector<CardInputs> former_inputs(const Show& current, const std::vector<CardInputs>& used, const Show& next) {
+/// What the stream at position `each` of `next` was in `current`, or null. A stream that is added again was the last
+/// one of its name.
+const Stream* former_self(const Show& current, const Show& next, std::size_t each) {
+  if (each < current.streams.size()) return &current.streams[each];
+  const auto found = std::find_if(current.streams.rbegin(), current.streams.rend(),
+                                  [&](const Stream& it) { return it.removed && it.name == next.streams[each].name; });
+  return found == current.streams.rend() ? nullptr : &*found;
+}
+
+/// The inputs that `was` had on the card of `device`, if it has ever left that.
+CardInputs inputs_left(const Stream& was, Uid device) {
+  if (was.left_card == device) return was.left_inputs;
+  const auto found = std::ranges::find(was.earlier_cards, device, &LeftCard::device);
+  return found == was.earlier_cards.end() ? CardInputs{} : found->inputs;
+}
+
+void note_left(Stream& stream, Uid device, CardInputs inputs) {
+  if (stream.left_card) stream.earlier_cards.push_back({*stream.left_card, stream.left_inputs});
+  std::erase_if(stream.earlier_cards, [&](const LeftCard& it) { return it.device == device; });
+  stream.left_card = device;
+  stream.left_inputs = std::move(inputs);
+}
+
+/// By the StreamIds of `next`, the inputs that each stream last had on its sender's card. It also gives each stream the
+/// cards that it has left.
+std::vector<CardInputs> recall_inputs(const Show& current, const std::vector<CardInputs>& used, Show& next) {
   std::vector<CardInputs> former(next.streams.size());
   for (std::size_t each = 0; each < former.size(); ++each) {
-    const Stream& stream = next.streams[each];
-    const bool is_new = each >= used.size();
-    for (std::size_t old = is_new ? 0 : each; old < (is_new ? used.size() : each + 1); ++old) {
-      const Stream& was = current.streams[old];
-      if (is_new && (!was.removed || was.name != stream.name)) continue;
-      if (was.sender == stream.sender) {
-        former[each] = with_remembered(used[old], was.card_inputs);
-      } else if (was.left_card == next.nodes[stream.sender].uid) {
-        former[each] = was.left_inputs;
-      }
-    }
+    const Stream* was = former_self(current, next, each);
+    if (was == nullptr) continue;
+    Stream& stream = next.streams[each];
+    copy_left_cards(*was, stream);
+    const CardInputs had = with_remembered(used[was - current.streams.data()], was->card_inputs);
+    const bool stays = was->sender == stream.sender;
+    former[each] = stays && !had.empty() ? had : inputs_left(*was, next.nodes[stream.sender].uid);
+    if (!stays && !had.empty()) note_left(stream, current.nodes[was->sender].uid, had);
   }
   return former;
 }
@@ -106,13 +127,15 @@ std::vector<CardInputs> unusual_card_inputs(const Show& show) {
 
 void keep_card_inputs(const Show& current, Show& next) {
   const std::vector<CardInputs> used = card_inputs_of(current);
-  const std::vector<CardInputs> former = former_inputs(current, used, next);
+  const std::vector<CardInputs> former = recall_inputs(current, used, next);
   std::map<NodeId, Card> cards;
   for (std::size_t each = 0; each < former.size(); ++each) {
     Stream& stream = next.streams[each];
     CardInputs& inputs = stream.card_inputs = named_by(stream);
     const bool stays = each < used.size() && current.streams[each].sender == stream.sender;
-    const std::size_t in_use = stays ? std::min(used[each].size(), former[each].size()) : 0;
+    // The routes of a stream that returns to a card play on, so it may clash there, but never take another microphone.
+    const bool returns = each < used.size() && (!stays || used[each].empty());
+    const std::size_t in_use = returns ? former[each].size() : stays ? used[each].size() : 0;
     while (inputs.size() < std::min(in_use, width_of(stream))) inputs.push_back(former[each][inputs.size()]);
     for (const std::uint16_t input : inputs) cards[stream.sender].take(input);
   }
@@ -130,13 +153,13 @@ void keep_card_inputs(const Show& current, Show& next) {
     Stream& stream = next.streams[each];
     stream.card_inputs = with_remembered(all[each], former[each]);
     if (in_order[stream.sender] && stream.card_inputs == all[each]) stream.card_inputs.clear();
-    if (each >= used.size()) continue;
-    const Stream& was = current.streams[each];
-    const CardInputs had = with_remembered(used[each], was.card_inputs);
-    const bool leaves_a_card = was.sender != stream.sender && !had.empty();
-    stream.left_card = leaves_a_card ? current.nodes[was.sender].uid : was.left_card;
-    stream.left_inputs = leaves_a_card ? had : was.left_inputs;
   }
+}
+
+void copy_left_cards(const Stream& from, Stream& to) {
+  to.left_card = from.left_card;
+  to.left_inputs = from.left_inputs;
+  to.earlier_cards = from.earlier_cards;
 }
 
 Result<> check_card_inputs(const Show& show) {

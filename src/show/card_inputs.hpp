@@ -21,8 +21,11 @@ std::vector<CardInputs> card_inputs_of(const Show& show);
 /// The same, but empty too for each sender whose streams simply take its inputs in order.
 std::vector<CardInputs> unusual_card_inputs(const Show& show);
 
-/// Gives each channel of `next` the input that it has in `current`, unless the file has named another.
+/// Gives each channel of `next` the input that it has in `current`, unless the file has named another. A stream that
+/// returns to a card gets the inputs that it had there, even if they are in use: check_card_inputs() then fails.
 void keep_card_inputs(const Show& current, Show& next);
+
+void copy_left_cards(const Stream& from, Stream& to);
 
 /// Fails if two channels have one input.
 Result<> check_card_inputs(const Show& show);

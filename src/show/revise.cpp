@@ -461,8 +461,7 @@ void copy_card_inputs(const Show& matched, const Positions& streams, Show& next)
   const std::vector<CardInputs> used = card_inputs_of(matched);
   for (std::size_t each = 0; each < streams.size(); ++each) {
     const Stream& same = matched.streams[streams[each]];
-    next.streams[each].left_card = same.left_card;
-    next.streams[each].left_inputs = same.left_inputs;
+    copy_left_cards(same, next.streams[each]);
     next.streams[each].card_inputs = same.card_inputs.empty() ? used[streams[each]] : same.card_inputs;
   }
   keep_card_inputs(Show(next), next);  // lists none that are in order

@@ -137,6 +137,12 @@ struct Link {
   const LinkEnd& to(Direction direction) const { return direction == Direction::down ? lower : upper; }
 };
 
+/// The inputs that a stream had on a device's card, before it was given another sender.
+struct LeftCard {
+  Uid device = 0;
+  std::vector<std::uint16_t> inputs;
+};
+
 struct Stream {
   std::string name;
   NodeId sender = 0;
@@ -153,6 +159,7 @@ struct Stream {
   std::optional<std::string> restored_was{};  ///< as for a node
   std::optional<Uid> left_card{};             ///< the last device from whose card it was moved away
   std::vector<std::uint16_t> left_inputs{};   ///< those that it had there
+  std::vector<LeftCard> earlier_cards{};      ///< the others that it has left
 };
 
 struct Route {

@@ -87,15 +87,28 @@ TEST(CardInputs, AStreamThatComesBackFromAnotherCardGetsItsInputsBack) {
   EXPECT_THAT(wiring(applied(soundcheck, {{"vocal"}})), ElementsAre("vocal 3"));
 }
 
-TEST(CardInputs, AStreamThatComesBackFromAnotherCardTakesAFreeInputIfItsOwnIsInUse) {
-  const Show away = applied(first(), {{"drums", 2}, {"keys"}, {"vocal", 1, "", "desk"}});
-  EXPECT_THAT(wiring(applied(away, {{"drums", 2}, {"keys"}, {"vocal"}})),
-              UnorderedElementsAre("drums 1-2", "keys 3", "vocal 4"));
+TEST(CardInputs, AStreamThatComesBackToAnInputThatIsInUseMustNameAnother) {
+  for (const Sent& vocal : {Sent{"vocal", 1, "", "desk"}, Sent{"vocal", 1, "wav = 'take.wav'"}}) {
+    const Show away = applied(first(), {{"drums", 2}, {"keys"}, vocal});
+    const Result<Show> back = revise(away, file_of({{"drums", 2}, {"keys"}, {"vocal"}}).value());
+    ASSERT_FALSE(back);
+    EXPECT_THAT(back.error().message, HasSubstr("input 3 of box would feed both"));
+    EXPECT_THAT(wiring(applied(away, {{"drums", 2}, {"keys"}, {"vocal", 1, "card_inputs = '4'"}})),
+                UnorderedElementsAre("drums 1-2", "keys 3", "vocal 4"));
+  }
 }
 
-TEST(CardInputs, DISABLED_AStreamThatComesBackFromTwoOtherSendersGetsItsInputsBack) {
-  const Show away = applied(applied(first(), {{"vocal"}}), {{"vocal", 1, "", "desk"}});
-  EXPECT_THAT(wiring(applied(applied(away, {{"vocal", 1, "", "player"}}), {{"vocal"}})), ElementsAre("vocal 3"));
+TEST(CardInputs, AStreamGetsItsInputsBackOnEveryCardThatItHasLeft) {
+  Show show = applied(applied(first(), {{"vocal"}}), {{"vocal", 1, "card_inputs = '5'", "desk"}});
+  show = applied(show, {{"vocal", 1, "card_inputs = '7'", "player"}});
+  EXPECT_THAT(wiring(applied(applied(applied(show, {}), {{"vocal", 1, "", "desk"}}), {{"vocal"}})),
+              ElementsAre("vocal 3"));
+  for (int round = 0; round < 2; ++round) {
+    for (const auto& [from, input] : {std::pair("box", "vocal 3"), {"desk", "vocal 5"}, {"player", "vocal 7"}}) {
+      show = applied(show, {{"vocal", 1, "", from}});
+      EXPECT_THAT(wiring(show), ElementsAre(input));
+    }
+  }
 }
 
 TEST(CardInputs, NewStreamsTakeTheInputsThatAreFreeSoACardNeverRunsOut) {
