@@ -44,12 +44,14 @@ void DatedLevels::process(media::SampleTime first, std::span<float> samples, std
   // Ramps and tones run only as samples are read, so a reader that has been away finds them where they are by now.
   const bool has_jumped = std::abs(first - read_until_) > media::samples_in(media::kLevelRamp);
   if (has_jumped) take_up(first, false);
+  if (has_jumped) faded_in_ = {};
   const media::SampleTime began = first;
   while (!samples.empty()) {
     std::int64_t frames = std::ssize(samples);
     if (const State* next = next_change()) {
       // A change is made at once if those before it have been lost, or if time has gone back behind it.
       if (next->from <= first || next->serial > read_.serial + 1 || next->from > now_.load()) {
+        if (read_.level.muted) faded_in_ = first + media::samples_in(media::kLevelRamp);
         read_ = *next;
         take_up(first, read_.is_ramped && !(has_jumped && first == began));
         continue;
@@ -57,7 +59,11 @@ void DatedLevels::process(media::SampleTime first, std::span<float> samples, std
       frames = std::min(frames, next->from - first);
     }
     stage_.process(samples.first(frames));
-    if (marks != nullptr && read_.level.muted) std::fill_n(marks + (first - began), frames, 1);
+    const std::int64_t muted = read_.level.muted ? frames : std::min(frames, faded_in_ - first);
+    if (marks != nullptr && muted > 0) {
+      std::fill_n(marks + (first - began), muted, 1);
+      std::fill_n(samples.begin(), muted, 0);
+    }
     samples = samples.subspan(frames);
     first.n += frames;
   }

@@ -17,7 +17,7 @@ class DatedLevels {
   void set_level(media::OutputLevel level, bool is_ramped);
   void set_tone(const media::Tone& tone);
 
-  /// For the one reader. `samples` begin at `first`. Unless `marks` is null, it gets a 1 for each that is muted.
+  /// For the one reader. `samples` begin at `first`. With `marks`, a mute and its ramps are silence, and get a 1 there.
   void process(media::SampleTime first, std::span<float> samples, std::uint8_t* marks = nullptr);
 
  private:
@@ -42,6 +42,7 @@ class DatedLevels {
 
   State read_;
   media::SampleTime read_until_;
+  media::SampleTime faded_in_;  ///< after the last mute
   media::OutputStage stage_;
 };
 

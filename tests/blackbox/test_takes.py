@@ -162,6 +162,18 @@ def test_two_senders_start_seek_and_stop_on_one_sample_and_a_take_of_that_outliv
         assert studio.outcome("record", "stop") == studio.outcome("record", "start", "../up") == REFUSED
 
 
+def test_a_mute_of_every_output_leaves_the_take_whole(tmp_path):
+    take = tmp_path / "takes" / "rec-take-001.wav"
+    with open_hall(tmp_path) as hall:
+        studio = Studio(hall)
+        studio.change("output", "mute", "*")
+        studio.change("record", "start")
+        studio.recorder.await_line("it records take 1")
+        studio.recorder.await_that(lambda: take.stat().st_size > 100_000 and not read_take(take)[2].all())
+        _, frames, is_gap = read_take(take)
+        assert frames[~is_gap].any(axis=-1).mean() > 0.99
+
+
 def test_a_take_keeps_its_place_through_a_long_stall_gains_new_outputs_and_ends_though_told_late(tmp_path):
     first, second = (tmp_path / "takes" / f"rec-take-001{part}.wav" for part in ("", "-part-2"))
     with open_hall(tmp_path) as hall:

@@ -203,6 +203,37 @@ TEST(ProgramOutputs, GiveNoToneWhileTheirDeviceIsMutedForWantOfLock) {
   EXPECT_TRUE(taken[999] != 0 && taken[2000] != 0);
 }
 
+TEST(ProgramPorts, OfARecorderIgnoreTheCrewsMuteAndMarkARestores) {
+  constexpr std::int32_t kPlayed = 0x01010100;
+  const auto taken_under = [](ProgramPorts::User user, media::OutputLevel level) {
+    ProgramPorts ports(user);
+    ports.outputs.grow_to(1, false);
+    ports.set_level(0, level, false);
+    EXPECT_TRUE(ports.outputs.play({{kMono}, kPacket, kNow, kNow, std::vector<std::uint8_t>(144, 1)}));
+    std::pair<std::int32_t, std::uint8_t> sample_and_mark;
+    ports.outputs.take_audio(0, kNow, 1, &sample_and_mark.first, 1, &sample_and_mark.second);
+    return sample_and_mark;
+  };
+  EXPECT_EQ(taken_under(ProgramPorts::User::program, {.muted = true}).first, 0);
+  EXPECT_THAT(taken_under(ProgramPorts::User::recorder, {.muted = true}), testing::Pair(kPlayed, 0));
+  EXPECT_THAT(taken_under(ProgramPorts::User::recorder, {.muted = true, .is_restoring = true}), testing::Pair(0, 1));
+}
+
+TEST(ProgramOutputs, MarkEverySampleThatAMuteOrItsRampsHaveChanged) {
+  ProgramOutputs outputs;
+  outputs.grow_to(1, false);
+  EXPECT_TRUE(outputs.play({{kMono}, kPacket, kNow, kNow, std::vector<std::uint8_t>(3 * 4000, 1)}));
+  outputs.set_level(0, {.muted = true}, true, kNow + 1000);
+  outputs.set_level(0, {}, true, kNow + 2000);
+  std::vector<std::int32_t> taken(4000);
+  std::vector<std::uint8_t> marks(4000);
+  outputs.take_audio(0, kNow, taken.size(), taken.data(), 1, marks.data());
+  for (std::size_t frame = 0; frame < taken.size(); ++frame) {
+    ASSERT_EQ(marks[frame] != 0, frame >= 1000 && frame < 2480) << frame;
+    ASSERT_EQ(taken[frame], marks[frame] != 0 ? 0 : 0x01010100) << frame;
+  }
+}
+
 /// A second of one value has been played, and none of it taken.
 class LateReader : public testing::Test {
  protected:
