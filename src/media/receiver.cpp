@@ -72,22 +72,30 @@ void Receiver::prepare(std::span<const Route> routes) {
 SampleTime Receiver::patch(std::span<const Route> routes, SampleTime from) {
   if (now_) follow_latency(std::max(*now_, time_of(from)));
   withholds_ = lacks_table_;
-  for (const Route& route : routes) resist_revert(route);
-  last_patch_ = compile(routes, from, false);
+  std::vector<Route> played(routes.begin(), routes.end());
+  for (Route& route : played) {
+    if (would_fail_again(route)) route.backup->is_selected = true;
+  }
+  last_patch_ = compile(played, from, false);
+  // A route whose revert is not played reports a failover.
+  for (std::size_t each = 0; each < routes.size(); ++each) {
+    if (played[each].is_on_backup() == routes[each].is_on_backup()) continue;
+    const auto found = find_route(routes_, played[each]);
+    if (found != routes_.end()) found->second.route->pair->known = routes[each];
+    has_failovers_ = true;
+  }
   collect_routes();
   return patch_stamp();
 }
 
-/// A new pair would play the first source's missing inputs until it had failed over. So the old one stands for it, and
-/// has failed over already.
-void Receiver::resist_revert(const Route& route) {
-  if (!route.backup || route.is_on_backup()) return;
-  Route before = route;
-  before.backup->is_selected = true;
-  const auto found = find_route(routes_, before);
-  if (found == routes_.end() || !found->second.route->pair->would_fail_again()) return;
-  found->second.route->pair->known = route;
-  has_failovers_ = true;
+/// A route that is reverted to a source that lacks one of its inputs would be silent there until it had failed over.
+bool Receiver::would_fail_again(const Route& route) const {
+  if (!route.backup || route.is_on_backup()) return false;
+  const auto first = routes_.lower_bound(static_cast<OutputId>(std::max(route.output - kMaxChannels, 0)));
+  return std::any_of(first, routes_.upper_bound(route.output + route.channels - 1), [&](const auto& each) {
+    const SourcePair* pair = each.second.route->pair;
+    return pair != nullptr && pair->would_fail_again(route);
+  });
 }
 
 bool Receiver::unselected_lacks_input(const Route& route) const {

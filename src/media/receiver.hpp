@@ -174,7 +174,7 @@ class Receiver {
   void leave_unused();
   void collect_routes();
   void make_room_for(std::size_t outputs, std::span<const SampleTime> silent_from = {});
-  void resist_revert(const Route& route);
+  bool would_fail_again(const Route& route) const;
   std::shared_ptr<const PatchHeader> compile(std::span<const Route> routes, SampleTime from, bool changes_latency);
   void make_route(const Route& route, const std::shared_ptr<PatchHeader>& header, std::vector<Patched*>& added);
   void post_patch(const std::shared_ptr<PatchHeader>& header, std::multimap<OutputId, Patched> removed,

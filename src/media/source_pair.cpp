@@ -24,14 +24,14 @@ std::uint64_t lacking(const Route& route, std::uint64_t missing) {
   return missing == 0 ? 0 : missing >> route.first_channel << (kMaxChannels - route.channels);
 }
 
-/// As from a desk whose ports have yet to be joined, which does not know that it lacks anything.
-bool has_only_zeros(const Route& route, Bytes content) {
+/// Whether the packet has more than zeros on that channel of the route.
+bool sounds(const Route& route, std::size_t channel, Bytes content) {
   const std::size_t frame = std::get<AudioFormat>(route.stream.format).channels * kSampleBytes;
-  const std::size_t used = route.channels * kSampleBytes;
-  for (std::size_t at = route.first_channel * kSampleBytes; at + used <= content.size(); at += frame) {
-    if (std::ranges::any_of(content.subspan(at, used), [](std::uint8_t byte) { return byte != 0; })) return false;
+  for (std::size_t at = (route.first_channel + channel) * kSampleBytes; at + kSampleBytes <= content.size();
+       at += frame) {
+    if ((content[at] | content[at + 1] | content[at + 2]) != 0) return true;
   }
-  return true;
+  return false;
 }
 
 }  // namespace
@@ -59,6 +59,14 @@ Route SourcePair::route_on(const Route& part) const {
   return route;
 }
 
+bool SourcePair::would_fail_again(const Route& route) const {
+  const bool overlaps = route.output < known.output + known.channels && known.output < route.output + route.channels;
+  if (!overlaps || !known.is_on_backup() || !would_fail_again_.get()) return false;
+  Route reverted = route_on(route);
+  reverted.backup->is_selected = false;
+  return reverted == route && lacking(route, first_lacks_.get()) != 0;
+}
+
 bool SourcePair::unselected_lacks_input() const {
   const std::uint64_t of_first = lacking(first.route, first_lacks_.get());
   const std::uint64_t of_backup = lacking(backup.route, backup_lacks_.get());
@@ -81,12 +89,23 @@ void SourcePair::before_first_plays(const Copy& copy, ShowTime now) {
 // The stamp is chosen ahead, and from the packets alone, so that every receiver of the route switches on one sample.
 void SourcePair::weigh_missing_channels(const Copy& copy, ShowTime now) {
   backup_lacks_.set(missing_channels_in(copy.datagram, backup_lacks_.get()));
-  if (lacking(backup.route, backup_lacks_.get()) != 0 || has_only_zeros(backup.route, copy.content) ||
+  // A port that has yet to be joined sends zeros, and its desk does not know that it lacks anything.
+  bool has_sound = false;
+  for (std::size_t channel = 0; channel < backup.route.channels; ++channel) {
+    const bool its = sounds(backup.route, channel, copy.content);
+    if (!its) backup_sounds_from_[channel] = copy.stamp;
+    has_sound |= its;
+  }
+  if (lacking(backup.route, backup_lacks_.get()) != 0 || !has_sound ||
       copy.stamp > backup_heard_until_ + samples_in(kFailOverAfter))
     backup_is_whole_from_ = copy.stamp;
   backup_heard_until_ = copy.stamp;
   if (!first_lacks_from_) return;
-  const SampleTime since = std::max(*first_lacks_from_, backup_is_whole_from_);
+  SampleTime since = std::max(*first_lacks_from_, backup_is_whole_from_);
+  for (std::size_t channel = 0; channel < first.route.channels; ++channel) {
+    if ((first_lacks_.get() >> (first.route.first_channel + channel) & 1) == 0)
+      since = std::max(since, backup_sounds_from_[channel]);
+  }
   const bool is_better = copy.stamp >= since + samples_in(kFailOverAfter / 2);
   would_fail_again_.set(is_better);
   if (!is_better || failed_ || is_on_backup()) return;

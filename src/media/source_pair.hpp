@@ -4,8 +4,10 @@
 // wake just before a deadline to fill a hole. See journal/backup-source.md.
 #pragma once
 
+#include <array>
 #include <atomic>
 
+#include "media/packetiser.hpp"
 #include "media/playout.hpp"
 
 namespace corvane::media {
@@ -30,8 +32,6 @@ class SourcePair {
   PatchedRoute& other_than(const PatchedRoute& source) { return &source == &first ? backup : first; }
   bool is_on_backup() const { return backup_from_.get() != kNoStamp; }
   bool is_selected(const PatchedRoute& source) const { return (&source == &backup) == is_on_backup(); }
-  /// True while the first source lacks an input of the route, and the backup has all.
-  bool would_fail_again() const { return would_fail_again_.get(); }
   /// True while the other source lacks an input of the route that the selected one has.
   bool unselected_lacks_input() const;
   Precedence precedence(const PatchedRoute& source, SampleTime stamp) const {
@@ -40,6 +40,10 @@ class SourcePair {
 
   /// With both sources, on the outputs of `part`.
   Route route_on(const Route& part) const;
+
+  /// For control. Whether it has failed over on some outputs of `route`, which has the same two sources, and the first
+  /// still lacks an input of that route.
+  bool would_fail_again(const Route& route) const;
 
   // For the first lane. Each is told of the first copy of a packet to come in time.
   void before_first_plays(const Copy& copy, ShowTime now);
@@ -62,6 +66,7 @@ class SourcePair {
   std::optional<SampleTime> first_lacks_from_;  ///< some of the route's channels
   SampleTime backup_is_whole_from_;
   SampleTime backup_heard_until_;
+  std::array<SampleTime, kMaxChannels> backup_sounds_from_{};  ///< by channel of the route
 };
 
 }  // namespace corvane::media

@@ -31,7 +31,7 @@ bool fails_over(bool backup_has_right_side) {
 }
 
 /// How many packets of the left side are silent, with no gap reported, after it is reverted.
-std::size_t silent_after_revert(bool right_side_too) {
+std::size_t silent_after_revert(bool right_side_too, std::int32_t delay = 0) {
   ReceiverBench bench(AudioFormat{2, 48});
   std::vector routes{feed(bench, true)};
   bench.run_until(bench.sent(80));
@@ -43,7 +43,10 @@ std::size_t silent_after_revert(bool right_side_too) {
     right.backup->is_selected = true;
     routes.push_back(right);
   }
+  routes[0].delay_samples = delay;
   bench.receiver.patch(routes, bench.cadence.stamp(bench.origin + 100));
+  routes[0].backup->is_selected = true;
+  EXPECT_THAT(bench.receiver.take_failovers(), testing::ElementsAre(routes[0]));
   bench.run_until(bench.sent(190));
   bench.finish(200);
 
@@ -57,15 +60,15 @@ std::size_t silent_after_revert(bool right_side_too) {
   return silent.size();
 }
 
-// tests/bugs/revert-of-part-of-a-route-cuts-the-sound
-TEST(SourcePair, DISABLED_PlaysOnThroughARevertOfOnlyTheSideThatIsMissing) {
-  CORVANE_ASSERT(silent_after_revert(true) == 0);
+TEST(SourcePair, PlaysOnThroughARevertOfOnlyTheSideThatIsMissing) {
+  EXPECT_EQ(silent_after_revert(true), 0);
   EXPECT_EQ(silent_after_revert(false), 0);
 }
 
-// tests/bugs/half-joined-backup-takes-over
-TEST(SourcePair, DISABLED_KeepsTheSideThatSoundsIfTheBackupHasOnlyTheOther) {
-  CORVANE_ASSERT(fails_over(true));
+TEST(SourcePair, PlaysOnThroughARevertThatComesWithANewDelay) { EXPECT_EQ(silent_after_revert(true, 48), 0); }
+
+TEST(SourcePair, KeepsTheSideThatSoundsIfTheBackupHasOnlyTheOther) {
+  EXPECT_TRUE(fails_over(true));
   EXPECT_FALSE(fails_over(false));
 }
 
