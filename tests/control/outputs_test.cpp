@@ -157,6 +157,17 @@ TEST_F(Settings, ARecallLeavesOutAnOutputThatWasLockedAfterItWasArmed) {
   EXPECT_EQ(desk().scenes().at(0).routes.at(0).channels, 2);
   EXPECT_EQ(outcome_after(2s, armed), Outcome::acknowledged);
   EXPECT_EQ(playing(0), (Feeds{{{0, 1}, 0}, {{1, 1}, 1, 1}}));
+  EXPECT_EQ(desk().reply(armed.id)->reason, rack(0) + ": the recall left out what is locked: output 1");
+}
+
+TEST_F(Settings, ARecallNamesTheLockedOutputsThatItWouldHaveChanged) {
+  ask(SaveScene{"same"});
+  ask(SaveScene{"other", {}, {{add(0, 0, 1), add(1, 0, 0)}}});
+  ask(Patch{.settings = {{rack(0), 0, {}, Setting::lock, 1}}});
+  EXPECT_EQ(ask(RecallScene{"same"}).reason, "");
+  const Reply reply = ask(RecallScene{"other"});
+  EXPECT_EQ(reply.outcome, Outcome::acknowledged);
+  EXPECT_EQ(reply.reason, rack(0) + ": the recall left out what is locked: output 1-2");
 }
 
 TEST_F(Settings, ARouteStaysWholeIfItsUnlockedSideIsPatchedAsItIs) {

@@ -101,6 +101,16 @@ void run(const proto::Edit& edit, Span span, bool is_recall, Outputs& outputs) {
     outputs[span.end()].set_continues(joins_above);
 }
 
+std::string describe_locked(const std::vector<Span>& spans) {
+  constexpr std::size_t kMostTold = 8;
+  std::string text;
+  for (const Span span : std::span(spans).first(std::min(spans.size(), kMostTold))) {
+    text += fmt::format("{}{}", text.empty() ? "the recall left out what is locked: output " : ", ", span.first + 1);
+    if (span.count > 1) text += fmt::format("-{}", span.end());
+  }
+  return spans.size() > kMostTold ? text + " and more" : text;
+}
+
 }  // namespace
 
 EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs) {
@@ -143,11 +153,18 @@ EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs) {
     if (output.stream() == kCut) silence(output);
   }
   selection.restore(outputs, result.sourced);
+  std::vector<bool> left_out(outputs.size());
   for (auto& [index, output] : spared) {
+    left_out[index] = differs(outputs[index], output);
     outputs[index] = std::move(output);
     result.set[index] = result.sourced[index] = false;
   }
+  result.left_out = describe_locked(spans_of(left_out));
   return result;
+}
+
+bool differs(const proto::Output& one, const proto::Output& other) {
+  return !same_source(one, other) || !same_backup(one, other) || (one.stream() != 0 && one.delay() != other.delay());
 }
 
 Result<> refuse_tone_on_muted(const Table& table, std::size_t output) {

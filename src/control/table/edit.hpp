@@ -17,11 +17,15 @@ struct EditResult {
   bool met_a_lock = false;       ///< that is why
   std::vector<bool> adjusted{};  ///< for each output, whether an edit set any of its settings
   std::uint32_t settings = 0;    ///< see proto::Receipt
+  std::string left_out{};        ///< for people: the locked outputs that a recall would have changed
 };
 
 /// Runs them in order, leaving out those that cannot be carried out. `table` only describes the streams and the device.
 /// Those of a recall, which begin with a CLEAR, leave the locked outputs as they are.
 EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs);
+
+/// In their sources, or in the delay of those.
+bool differs(const proto::Output& one, const proto::Output& other);
 
 Result<> refuse_tone_on_muted(const Table& table, std::size_t output);
 

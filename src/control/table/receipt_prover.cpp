@@ -124,7 +124,7 @@ bool ReceiptProver::is_proved(const Table& table, const Outputs& outputs, const 
   receipt.set_result(receipt.emergency() || !reason.empty() ? Receipt::UNPROTECTED : Receipt::DONE);
   if (receipt.late() && receipt.withdraws() != 0)
     reason = "the withdrawal reached it too late, so it may have switched, and then switched back";
-  receipt.set_reason(reason);
+  receipt.mutable_reason()->append(receipt.reason().empty() || reason.empty() ? "" : ", and ").append(reason);
   return true;
 }
 

@@ -78,13 +78,13 @@ Outputs outgoing_under(const Outputs& outputs, const Outputs& heard, const std::
 }
 
 std::vector<bool> differences(const Outputs& one, const Outputs& other) {
-  std::vector<bool> differs(std::max(one.size(), other.size()));
-  for (std::size_t index = 0; index < differs.size(); ++index) {
+  std::vector<bool> found(std::max(one.size(), other.size()));
+  for (std::size_t index = 0; index < found.size(); ++index) {
     const proto::Output& a = index < one.size() ? one[index] : proto::Output::default_instance();
     const proto::Output& b = index < other.size() ? other[index] : proto::Output::default_instance();
-    differs[index] = !same_source(a, b) || !same_backup(a, b) || (a.stream() != 0 && a.delay() != b.delay());
+    found[index] = differs(a, b);
   }
-  return differs;
+  return found;
 }
 
 void supersede(Receipt& receipt, std::string reason = "a later change overtook it") {
@@ -169,6 +169,7 @@ void fire(Table& table, proto::Cue cue, std::uint64_t rank, const Before& before
   table.put(cue);
   settle(table, before, receipt.has_at() ? result.sourced : std::vector<bool>{});
   list_outputs(receipt, result.set);
+  if (!result.left_out.empty()) receipt.set_reason(result.left_out);
   if (lists_any(receipt, differences(own, table.outputs()))) supersede(receipt);
   *receipt.mutable_adjusted() = ranges_of(result.adjusted);
   receipt.set_settings(result.settings);
