@@ -144,7 +144,8 @@ std::vector<bool> keep_their_boxes(const Show& file, const Positions& positions,
   return keeps;
 }
 
-void revise_nodes(const Show& file, const Positions& positions, std::uint32_t birth, std::vector<Node>& nodes) {
+void revise_nodes(const std::vector<Node>& current, const Show& file, const Positions& positions, std::uint32_t birth,
+                  std::vector<Node>& nodes) {
   const std::vector<bool> keeps_box = keep_their_boxes(file, positions, nodes);
   std::unordered_set<Uid> taken;
   for (const Node& node : nodes) taken.insert(node.uid);
@@ -176,6 +177,11 @@ void revise_nodes(const Show& file, const Positions& positions, std::uint32_t bi
       continue;
     }
     if (next.role == Role::device && (!next.has_written_id || taken.contains(next.uid))) next.birth = birth;
+    // A change of `grandmaster` makes another device, but the same loudspeakers are on its outputs.
+    for (const Node& old : current) {
+      if (!old.removed && old.name == next.name && std::ranges::count(positions, &old - current.data()) == 0)
+        next.labels = merged(old.labels, next.labels, next.outputs);
+    }
     if (taken.contains(next.uid)) next.uid = 0;
     next.ports.assign(next.role == Role::network_switch ? 0 : 2, kUnmatched);
     next.voter = next.keeper = false;
@@ -475,7 +481,7 @@ Result<Show> begin_from(const Show& current, const Show& file, std::uint32_t bir
   Show matched = file;
   matched.nodes = all_removed(current.nodes);
   matched.streams = all_removed(current.streams);
-  revise_nodes(file, nodes, birth, matched.nodes);
+  revise_nodes(current.nodes, file, nodes, birth, matched.nodes);
   keep_box_names(current, matched);
   revise_streams(file, streams, nodes, birth, matched.streams);
   keep_card_inputs(current, matched);
@@ -539,7 +545,7 @@ Result<Show> revise(const Show& current, const Show& file, std::uint32_t birth) 
 
   const Positions nodes = match(current.nodes, file.nodes);
   const Positions streams = match(current.streams, file.streams);
-  revise_nodes(file, nodes, birth, next.nodes);
+  revise_nodes(current.nodes, file, nodes, birth, next.nodes);
   keep_box_names(current, next);
   revise_links(current, file, nodes, next);
   revise_streams(file, streams, nodes, birth, next.streams);

@@ -174,8 +174,7 @@ def test_the_console_does_the_same(page, api, size):
     assert not [each["message"] for each in page.driver.get_log("browser") if each["source"] != "network"]
 
 
-@pytest.mark.xfail(reason="an open bug: it becomes another device", strict=True, raises=StillOpen)
-def test_a_rack_that_is_made_a_grandmaster_keeps_its_output_alarms(tmp_path):
+def test_a_rack_is_not_made_a_grandmaster_in_place_and_keeps_its_output_alarms(tmp_path):
     show = SHOW.replace(', wav = "levels.wav"', "").replace('"wedge-{1..2}"', '"wedge-1"')
     with running("up", as_file(show, tmp_path / "show.toml")) as plant:
         api = Api(plant.status()["controllers"][0]["api"])
@@ -184,7 +183,5 @@ def test_a_rack_that_is_made_a_grandmaster_keeps_its_output_alarms(tmp_path):
         assert having(api, silence_alarm_s=30) == ["wedge-1:1"]
         edited = as_file(show.replace("outputs = 3", "outputs = 3, grandmaster = true"), tmp_path / "show.toml")
         applied = plant.ask("show", "apply", edited, "--remove-routes", "--wait", PATIENCE_S)
-        assert applied.returncode == 0, applied.stdout + applied.stderr
-        assert "wedge-1:1" in having(api)
-        if not having(api, silence_alarm_s=30):
-            raise StillOpen("the output is no longer watched")
+        assert applied.returncode == 2 and "a change of `grandmaster`" in applied.stdout + applied.stderr, applied
+        assert having(api, silence_alarm_s=30) == ["wedge-1:1"]

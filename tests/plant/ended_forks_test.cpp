@@ -2,6 +2,7 @@
 #include "api/sides.hpp"
 #include "patch_files/running_plant.hpp"
 #include "show/box_names.hpp"
+#include "show/labels.hpp"
 #include "show/tree.hpp"
 
 namespace corvane::patch_files::test {
@@ -208,17 +209,25 @@ TEST_F(EndedFork, AResetLeavesTheOutputsSettings) {
   EXPECT_EQ(setting(Setting::gain), -600);
 }
 
-TEST_F(EndedFork, NoChangeOfGrandmasterDropsAMute) {
+TEST_F(EndedFork, NoChangeOfGrandmasterDropsASettingOrALabel) {
   const Blob file = to_document(file_with("first", kMix, "name = 'amp', grandmaster = true"));
-  ASSERT_THAT(ask(set(Setting::mute, 1)), IsAcknowledged());
-  for (const auto kind : {ApplyShow::Kind::apply, ApplyShow::Kind::reset}) {
+  const auto expect_refusal = [&](ApplyShow::Kind kind) {
     const control::Reply reply = ask(ApplyShow{.file = file, .may_remove = {"*"}, .kind = kind});
     EXPECT_EQ(reply.outcome, Outcome::refused);
     EXPECT_THAT(reply.reason, testing::HasSubstr("without its mutes"));
+  };
+  for (const Setting each : {Setting::mute, Setting::silence_alarm}) {
+    ASSERT_THAT(ask(set(each, 1)), IsAcknowledged());
+    expect_refusal(ApplyShow::Kind::apply);
+    expect_refusal(ApplyShow::Kind::reset);
+    ASSERT_THAT(ask(set(each, 0)), IsAcknowledged());
   }
-  ASSERT_THAT(ask(set(Setting::mute, 0)), IsAcknowledged());
-  EXPECT_NE(ask(ApplyShow{.file = file, .may_remove = {"*"}}).outcome, Outcome::refused);
+  const show::Show labelled = with_labels(show(), std::array{control::Label{"amp", 0, "Left"}}).value();
+  ASSERT_THAT(ask(ApplyShow{.file = to_document(labelled)}), IsAcknowledged());
+  expect_refusal(ApplyShow::Kind::apply);
+  EXPECT_NE(ask(ApplyShow{.file = file, .kind = ApplyShow::Kind::reset}).outcome, Outcome::refused);
   EXPECT_TRUE(show().nodes.back().may_lead);
+  EXPECT_THAT(show().nodes.back().labels.texts, testing::Contains("Left"));
 }
 
 TEST_F(EndedFork, LeavesTheRoutesOfTheControllersSideIfThatLoses) {

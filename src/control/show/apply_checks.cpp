@@ -90,24 +90,27 @@ Verdict check_foreign_streams(const ApplyFacts& facts, const ApplyCase& asked) {
 }
 
 /// A change of `grandmaster` makes another device, whose table begins empty. Its box would sound at full level.
+/// Only a reset may make one, of a device that is known to have no settings.
 Verdict check_settings(const ApplyFacts& facts, const ApplyCase& asked) {
   if (apply_of(asked).kind == ApplyShow::Kind::keep || is_of_a_restore(apply_of(asked))) return {};
-  const auto is_set = [](const proto::Output& output) {
-    return is_locked(output) || settings_of(output).level() != OutputSettings{}.level();
-  };
+  const auto is_set = [](const proto::Output& output) { return settings_of(output) != OutputSettings{}; };
   for (const Member& heir : asked.next.members) {
     if (heir.removed || heir.role != Member::Role::device || facts.mirrors.contains(heir.uid)) continue;
     for (const auto& [uid, mirror] : facts.mirrors) {
       const Plant::Device& old = mirror.device();
       if (old.removed || std::ranges::count(heir.former_names, old.name) == 0) continue;
       const auto stays = [&](const Member& it) { return it.uid == old.uid && !it.removed; };
-      if (std::ranges::any_of(asked.next.members, stays) || std::ranges::none_of(mirror.outlook().outputs(), is_set) ||
+      const bool has_nothing_to_lose = apply_of(asked).kind == ApplyShow::Kind::reset &&
+                                       (old.outputs == 0 || mirror.has_been_live()) &&
+                                       std::ranges::none_of(mirror.outlook().outputs(), is_set);
+      if (std::ranges::any_of(asked.next.members, stays) || has_nothing_to_lose ||
           facts.show.settings_of(old.node).timing.role == asked.next.settings_of(heir.node).timing.role)
         continue;
-      return must_refuse(Refusal::invalid,
-                         fmt::format("a change of `grandmaster` makes another device of {}, without its mutes, gains, "
-                                     "polarities and locks; remove its routes, in the file too, and clear those first",
-                                     old.name));
+      return must_refuse(
+          Refusal::invalid,
+          fmt::format("a change of `grandmaster` makes another device of {}, without its mutes, gains, "
+                      "delays, locks, alarms and labels; remove it with one apply, and add it with the next",
+                      old.name));
     }
   }
   return {};
