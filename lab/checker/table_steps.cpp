@@ -214,6 +214,7 @@ TableStatePtr TableSteps::fold(const TableStatePtr& state, std::uint64_t key) {
 TableModel::IsLater TableSteps::later_than(const TableState& state, const control::TableChange& said) const {
   const Lineage& lineage = context_.lineage;
   std::map<std::int64_t, const Request*> last_applies;
+  std::map<std::int64_t, const Request*> last_additions;
   bool has_merge = false;  // the two sides of a fork have no order
   for (const Lineage::Version* version : lineage.all()) {
     if (!lineage.includes(said.key, version->id) || lineage.includes(state.version, version->id)) continue;
@@ -223,11 +224,15 @@ TableModel::IsLater TableSteps::later_than(const TableState& state, const contro
     const ShowChange change(context_.versions, show_before(context_, version->id), version->show, device_);
     for (const std::set<Feed>* feeds : {&change.added(), &change.dropped()}) {
       for (const Feed& feed : *feeds) {
-        for (std::int64_t output = feed.first; output < feed.end; ++output) last_applies[output] = *apply;
+        for (std::int64_t output = feed.first; output < feed.end; ++output) {
+          last_applies[output] = *apply;
+          if (feeds == &change.added()) last_additions[output] = *apply;
+        }
       }
     }
   }
-  return [this, last_applies, has_merge, gave_way = said.gave_way](const Request& request, std::int64_t output) {
+  return [this, last_applies, last_additions, has_merge, gave_way = said.gave_way](const Request& request,
+                                                                                   std::int64_t output) {
     const auto found = last_applies.find(output);
     if (found == last_applies.end()) return false;
     const Request& apply = *found->second;
@@ -235,7 +240,10 @@ TableModel::IsLater TableSteps::later_than(const TableState& state, const contro
     const TrueTime made =
         request.accepted + (request.head.ahead ? std::max(*request.head.ahead, 0ns) + kDateDoubt : 0ns);
     // An apply replaces only what it saw. It has to say so, unless what it left is what its file has.
-    if (gave_way.has(output) && may_be_unseen(context_, request, apply)) return true;
+    // One that only drops a route leaves whatever the apply which added that route left.
+    const Request& addition = last_additions.contains(output) ? *last_additions.at(output) : apply;
+    if (gave_way.has(output) && (may_be_unseen(context_, request, apply) || may_be_unseen(context_, request, addition)))
+      return true;
     const bool is_in_one_log = apply.head.deed == Deed::keep || (!has_merge && !context_.has_separate_stores);
     if (is_in_one_log && made < apply.first_asked) return false;
     return (!has_merge && request.first_asked > context_.lineage.find(apply.version)->led) ||

@@ -404,18 +404,19 @@ bool is_unseen_by(const proto::Precedence& apply, std::uint32_t tag) {
 LaterChanges later_changes(const Table& table, const proto::ShowPart& old, const proto::Op& op,
                            const Outputs& outputs) {
   const std::vector<bool> changed = outputs_between(old, op.show(), outputs);
-  std::vector<const proto::Precedence*> open_applies(outputs.size());
+  std::vector<std::vector<const proto::Precedence*>> open_applies(outputs.size());
   for (const proto::Precedence& apply : op.precedences()) {
     for (const std::uint32_t index : apply.outputs()) {
-      if (index < outputs.size()) open_applies[index] = &apply;
+      if (index < outputs.size()) open_applies[index].push_back(&apply);
     }
   }
   LaterChanges later;
   for (std::uint32_t index = 0; index < outputs.size(); ++index) {
     if (!changed[index]) continue;
     // A table lacks an apply that has ended only if both its copies went back. What it has taken since that stays.
-    const auto stays = [&, apply = open_applies[index]](std::uint32_t tag) {
-      return apply ? is_unseen_by(*apply, tag) : tag != 0 && came_after(table, tag, op.accepted());
+    const auto stays = [&, &applies = open_applies[index]](std::uint32_t tag) {
+      if (applies.empty()) return tag != 0 && came_after(table, tag, op.accepted());
+      return std::ranges::all_of(applies, [&](const proto::Precedence* it) { return is_unseen_by(*it, tag); });
     };
     if (stays(outputs[index].patched_by())) later.patched.insert(index);
     if (stays(delay_tag(outputs[index]))) later.delayed.insert(index);
