@@ -84,6 +84,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [others-sdp-and-sap](others-sdp-and-sap.md) | Where real gear makes us part from the RFCs. |
 | [foreign-streams](foreign-streams.md) | They are recut into our packets before the merge, and slip rather than being resampled. |
 | [stock-peers](stock-peers.md) | What ptp4l and ptpd found in us, and a JACK bridge that steers by show time. |
+| [stock-peers-with-keys](stock-peers-with-keys.md) | A plain Sync that its Follow_Up vouches for, and a lock on one Delay_Req a second. |
 | [nmos](nmos.md) | A receiver for each output, and an activation is not an acknowledgement. |
 
 ## The worlds

@@ -6,8 +6,8 @@
 
 **Cause.** A link is measured only by whole exchanges. Frames are on the grid of the camera's own count, and receivers find a frame by taking the renumbering off again.
 
-**Fix.** None yet. One exchange a second was tried: the clock then goes back and forth between locked and holdover. The link's model must take a Sync by itself first. Nothing was tried for the camera: frames on the other grid need a new field in each packet, which older receivers could not place.
+**Fix.** One exchange a second was tried first: the clock then goes back and forth between locked and holdover. The Syncs in between now [check the link's model](../stock-peers-with-keys.md#fewer-delay_reqs). Nothing was tried for the camera: frames on the other grid need a new field in each packet, which older receivers could not place.
 
 **Cost.** None.
 
-**Test.** `delay-reqs-come-too-fast` and `renumbered-camera-leaves-the-grid`, which are expected to fail.
+**Test.** `AMasterThatAllowsOneDelayReqASecond`, and `renumbered-camera-leaves-the-grid`, which is expected to fail.

@@ -106,6 +106,11 @@ std::vector<os::Core> cores_of_lane(std::size_t lane, const std::vector<os::Core
   return (lane + getpid()) % 2 == 0 ? std::vector(all.begin(), middle) : std::vector(middle, all.end());
 }
 
+void log_port_fault(PortId port, const timing::PortFault& fault, std::uint8_t own_domain) {
+  if (fault == timing::PortFault{}) return;
+  spdlog::warn("{} gives no time: {}. {}", name(leg_of(port)), cause_of(fault, own_domain), advice_on(fault));
+}
+
 /// A node's control side, and its media lanes if it is a device.
 class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
  public:
@@ -160,6 +165,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
       if (options_.program) options_.program->set_map(clock_.sample_map());
     };
     status_recorder_.on_name = std::bind_front(&NodeLog::name_stream, &logbook);
+    status_recorder_.on_port_fault = log_port_fault;
     boot.on_settings = [this, &logbook, tell = boot.on_settings](const control::NodeSettings& settings) {
       logbook.set_latency(settings.own_latency.value.value_or(settings.latency));
       LogTime::set_time_zone(settings.timing.profile.time_zone_minutes);

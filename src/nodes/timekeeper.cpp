@@ -32,6 +32,7 @@ Timekeeper::Timekeeper(const timing::Settings& settings, const platform::Platfor
       entropy_(platform.entropy),
       serial_(platform.serial),
       carrier_(settings.ports.size()),
+      reported_faults_(settings.role == timing::ClockRole::boundary ? 0 : settings.ports.size()),
       protocol_(settings, clock_.now(), clock_.calendar(), platform.entropy, *this),
       link_store_(platform.link_disk, clock_.now()),
       reference_due_(settings.has_reference ? clock_.now() : LocalTime::never()) {
@@ -125,6 +126,9 @@ void Timekeeper::inherit(const Clocks& clocks) {
 LocalTime Timekeeper::run() {
   if (keys_taken_ != keys_.revision()) take_keys();
   const LocalTime now = clock_.now();
+  if (protocol_.settings().role != timing::ClockRole::boundary) {
+    for (PortId port = 0; port < carrier_.size(); ++port) protocol_.set_stamp_quality(port, clock_.stamp_quality(port));
+  }
   const LocalTime disk_due = link_store_.run(protocol_, now);
   if (panel_ && !link_store_.is_opening(now))
     std::ranges::for_each(panel_->take(), [this](auto order) { obey(order); });
@@ -133,6 +137,7 @@ LocalTime Timekeeper::run() {
   link_store_.save_declaration(protocol_, now);
   if (turn.judged || protocol_.has_heard_course() || now >= samples_.arrives_at()) steer(now, turn.steered);
   if (turn.judged) report(now);
+  if (turn.judged) report_faults();
   return std::min({turn.next, protocol_.has_time() ? samples_.arrives_at() : LocalTime::never(), disk_due});
 }
 
@@ -161,6 +166,13 @@ void Timekeeper::report(LocalTime now) {
   reported_.bound = with_headroom(status());
   reported_at_ = now;
   reporter_.clock_status(reported_);
+}
+
+void Timekeeper::report_faults() {
+  for (PortId port = 0; port < reported_faults_.size(); ++port) {
+    if (std::exchange(reported_faults_[port], fault(port)) != fault(port))
+      reporter_.port_fault(port, fault(port), protocol_.settings().profile.domain);
+  }
 }
 
 void Timekeeper::transmit(PortId port, const wire::Datagram& datagram, timing::Ticket ticket) {

@@ -75,6 +75,7 @@ class Timekeeper : private timing::Transmitter {
 
   timing::ReferenceStatus reference_status() const { return protocol_.reference_status(); }
   Duration untrusted_growth(PortId port) const { return protocol_.untrusted_growth(port, clock_.now()); }
+  const timing::PortFault& fault(PortId port) const { return protocol_.fault(port); }
   bool is_answered(PortId port) const { return protocol_.is_answered(port, clock_.now()); }
 
  private:
@@ -82,6 +83,7 @@ class Timekeeper : private timing::Transmitter {
   void steer(LocalTime now, bool clock_changed);
   void read_reference(LocalTime now);
   void report(LocalTime now);
+  void report_faults();
   void take_keys();
   void restart(const timing::Settings& settings);
 
@@ -94,6 +96,7 @@ class Timekeeper : private timing::Transmitter {
   std::uint64_t entropy_;
   std::uint64_t serial_;
   std::vector<bool> carrier_;
+  std::vector<timing::PortFault> reported_faults_;  ///< empty in a switch
   timing::PtpClock protocol_;
   timing::SampleClock samples_;
   Clocks inherited_;

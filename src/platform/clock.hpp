@@ -18,7 +18,7 @@ class Clock {
   /// The battery-backed time of day. It may be wrong by any amount, and serves only to found show time.
   virtual ShowTime calendar() const = 0;
 
-  /// What the hardware of a port does to its stamps. It may change while the port has no carrier.
+  /// What the hardware of a port does to its stamps. A host's may change before any run().
   virtual timing::StampQuality stamp_quality(PortId /*port*/) const { return {}; }
 
   /// A fresh reading of the node's outside reference. Empty if it has none, or if that is lost.

@@ -7,6 +7,7 @@
 #include "control/telemetry.hpp"
 #include "media/route.hpp"
 #include "platform/panel.hpp"
+#include "timing/port_fault.hpp"
 #include "timing/status.hpp"
 
 namespace corvane::platform {
@@ -23,6 +24,9 @@ class Reporter {
 
   /// On every change but a small one of the bound, at least once a second, and first thing after a pause.
   virtual void clock_status(const timing::ClockStatus& status) = 0;
+
+  /// When a host's port begins to give no time, for each new cause, and when that ends.
+  virtual void port_fault(PortId /*port*/, const timing::PortFault& /*fault*/, std::uint8_t /*own_domain*/) {}
 
   /// `route` plays the samples stamped `from` and later. Said again, with an earlier stamp, if older ones come in time.
   virtual void route_started(const media::Route& route, media::SampleTime from) = 0;

@@ -60,6 +60,9 @@ class StatusRecorder final : public platform::Reporter {
     witness_.write(evidence::RouteStarted{route.output, route.channels, selected.stream, selected.first_channel,
                                           route.delay_samples, from});
   }
+  void port_fault(PortId port, const timing::PortFault& fault, std::uint8_t own_domain) override {
+    if (on_port_fault) on_port_fault(port, fault, own_domain);
+  }
   void stream_named(const media::Stream& stream, std::string_view name) override {
     if (on_name) on_name(streams_.of(stream), stream.dialect.has_value(), name);
   }
@@ -98,6 +101,7 @@ class StatusRecorder final : public platform::Reporter {
 
   /// The records have only numbers, so names go this way to whoever wants them.
   std::function<void(StreamId number, bool is_foreign, std::string_view name)> on_name;
+  std::function<void(PortId port, const timing::PortFault& fault, std::uint8_t own_domain)> on_port_fault;
 
  private:
   /// A node keeps its number for a stream that changes its sender or format, and the manifest does not.

@@ -24,7 +24,8 @@ enum class Tag : std::uint64_t {
   vote,
   lengthened_link,  // only earlier builds send it
   cabling_query,
-  cabling_answer
+  cabling_answer,
+  sync_nonce
 };
 constexpr std::size_t kTagSize = 6;
 
@@ -240,6 +241,9 @@ bool parse_ours(Tag tag, ByteReader& in, Extensions& into, std::uint16_t& declar
       cabling_fields(in, into.cabling_answer.emplace());
       if (!is_sane(*into.cabling_answer)) into.cabling_answer.reset();
       return true;
+    case Tag::sync_nonce:
+      in(into.sync_nonce.emplace());
+      return true;
     case Tag::ballot:
       return read_ballot(in, into.ballot.emplace(), layout);
     case Tag::declaration: {
@@ -377,6 +381,10 @@ void write(ByteWriter& out, const CablingQuery& query) {
 
 void write(ByteWriter& out, const CablingAnswer& answer) {
   write_ours(out, Tag::cabling_answer, [&] { cabling_fields(out, answer); });
+}
+
+void write_sync_nonce(ByteWriter& out, SyncNonce nonce) {
+  write_ours(out, Tag::sync_nonce, [&] { out(nonce); });
 }
 
 void write(ByteWriter& out, const PathTrace& path) {

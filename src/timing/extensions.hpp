@@ -8,6 +8,7 @@
 #include "timing/course.hpp"
 #include "timing/electorate.hpp"
 #include "timing/link.hpp"
+#include "timing/signature.hpp"
 #include "timing/votes.hpp"
 
 namespace corvane::timing {
@@ -79,6 +80,7 @@ struct Extensions {
   std::optional<StockVote> vote;
   std::optional<CablingQuery> cabling_query;
   std::optional<CablingAnswer> cabling_answer;
+  std::optional<SyncNonce> sync_nonce;  ///< in a signed Follow_Up: that of its Sync
   bool has_lengthened_link = false;  ///< an earlier build says so of its path, and its bound does not cover that delay
   Bytes path_trace;
 
@@ -106,6 +108,7 @@ void write(ByteWriter& out, const CablingQuery& query);
 void write(ByteWriter& out, const CablingAnswer& answer);
 void write(ByteWriter& out, const PathTrace& path);
 void write(ByteWriter& out, const wire::ptp::TimeProperties& serving);
+void write_sync_nonce(ByteWriter& out, SyncNonce nonce);
 
 /// A reading, a claim and a declaration in the first layout. What that has no place for comes at the end of the claim,
 /// where an earlier build does not look.

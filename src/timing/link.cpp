@@ -106,7 +106,12 @@ void Link::forget_everything(const PortSettings& port, ClockIdentity neighbour) 
 void Link::set_stamps(const StampQuality& ours, const StampQuality& theirs) {
   const StampQuality both{std::max(ours.noise, theirs.noise), ours.bias + theirs.bias,
                           ours.far_from_wire || theirs.far_from_wire, ours.lateness};
-  if (std::exchange(facts_.stamps, both).noise != both.noise) declare_noise();
+  their_stamps_ = theirs;
+  const StampQuality before = std::exchange(facts_.stamps, both);
+  // The model would keep the errors of the old stamps, or a confidence that the new ones cannot bear out.
+  if (both.noise != before.noise || both.far_from_wire != before.far_from_wire || both.bias < before.bias)
+    forget_oscillator();
+  if (both.noise != before.noise) declare_noise();
   choose_filter();
 }
 
@@ -222,6 +227,13 @@ void Link::add(const Exchange& exchange) {
       classifier_.delay().tolerance() + (classifier_.delay().kind() == FilterKind::levels ? 0 : kAlarmingNs);
   reputation_.note_exchange(sample.at, classifier_.delay().shortest() && verdict.excess > alarming);
   estimator_.add(sample, verdict);
+}
+
+void Link::add(const TimedSync& sync) {
+  reputation_.resume();
+  if (!estimator_.has_started() || sync.we_received <= estimator_.last().at) return;
+  const auto inward = static_cast<double>(sync.they_sent.ns - sync.we_received.ns - origin_);
+  estimator_.check(sync.we_received, inward + (classifier_.delay().lately() + calibration_) / 2);
 }
 
 bool Link::has_stepped(const Exchange& exchange) const {

@@ -26,6 +26,12 @@ struct Exchange {
   PeerTime they_received;
 };
 
+/// One stamped message from the neighbour.
+struct TimedSync {
+  PeerTime they_sent;
+  LocalTime we_received;
+};
+
 class Link {
  public:
   Link(const Settings& settings, const PortSettings& port);
@@ -36,6 +42,9 @@ class Link {
   void reconfigure(const Settings& settings, const PortSettings& port, ClockIdentity neighbour);
 
   void add(const Exchange& exchange);
+
+  /// Takes a Sync that no Delay_Req may follow.
+  void add(const TimedSync& sync);
 
   /// The neighbour's oscillator has a new origin. What is known of the cable stays.
   void forget_oscillator() {
@@ -51,6 +60,7 @@ class Link {
 
   /// What the hardware at the two ends does to the stamps.
   void set_stamps(const StampQuality& ours, const StampQuality& theirs);
+  void set_own_stamps(const StampQuality& ours) { set_stamps(ours, their_stamps_); }
 
   /// What to remember of the link, and what the disk or the far end remembers.
   RoundTrip round_trip() const;
@@ -143,6 +153,7 @@ class Link {
   LocalTime to_local(PeerTime theirs, const Fit& fit) const;
 
   LinkFacts facts_;
+  StampQuality their_stamps_;
   bool is_listed_ = true;
   Duration show_noise_;
   FilterKind show_filter_;  ///< the filter that the show asks for

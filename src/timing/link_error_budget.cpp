@@ -18,7 +18,7 @@ void LinkErrorBudget::add_to(Uncertainty& path) const {
                 nanoseconds(facts_.stamps.bias);
   path.surprise += static_cast<float>(estimator_.surprise());
   path.offset_variance += static_cast<float>(estimator_.fit().offset_variance);
-  path.rate_variance += static_cast<float>(estimator_.fit().rate_variance);
+  path.rate_variance += static_cast<float>(estimator_.rate_variance());
   path.reach += static_cast<float>(std::max(one_way(), 0.0) + std::abs(estimator_.residual(estimator_.last())));
 }
 

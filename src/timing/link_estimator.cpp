@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace corvane::timing {
 namespace {
@@ -67,6 +68,8 @@ void LinkEstimator::learn_rate_if_short(const LinkSample& sample) {
 }
 
 void LinkEstimator::add(const LinkSample& sample, const Classification& verdict) {
+  check_.reset();
+  contradiction_ = 0;
   const bool afresh = !started_ || verdict.voids_earlier;
   if (verdict.kind == ExchangeKind::too_short) {
     take_short(sample, afresh);
@@ -83,6 +86,19 @@ void LinkEstimator::add(const LinkSample& sample, const Classification& verdict)
   }
   has_repeated_ = std::abs(sample.round_trip - last_.round_trip) <= 2 * (delay().tolerance() + sample.slack);
   last_ = sample;
+}
+
+void LinkEstimator::check(LocalTime at, double offset) {
+  const double apart = std::abs(offset - fit().offset_at(at));
+  const double error = apart + classifier_.stamp_error();
+  const double allowed = error_at(at);
+  // One Sync that contradicts the bound may have waited in a queue. Two in a row may be heat beyond what is declared.
+  const bool contradicted_before = std::exchange(is_contradicted_, apart > allowed);
+  contradiction_ = is_contradicted_ && contradicted_before ? error : 0;
+  if (doubt_ + error + drift({}, drift_ppb_) >= allowed) return;
+  // Heat that has moved the offset has changed the rate too. The bound counts five deviations.
+  const double coasted = seconds(at - fit().at);
+  check_ = Check{at, error, square(std::min(2 * apart / coasted, drift_ppb_ * coasted) / 5)};
 }
 
 void LinkEstimator::start(const LinkSample& sample, double excess) {
@@ -251,9 +267,9 @@ double LinkEstimator::unconfirmed_jump() const {
 }
 
 Uncertainty LinkEstimator::uncertainty() const {
-  return {.doubt = doubt_,
+  return {.doubt = doubt(),
           .offset_variance = static_cast<float>(fit().offset_variance),
-          .rate_variance = static_cast<float>(fit().rate_variance),
+          .rate_variance = static_cast<float>(rate_variance()),
           .as_of = as_of()};
 }
 

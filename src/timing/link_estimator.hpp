@@ -27,6 +27,10 @@ class LinkEstimator {
   void learn_rate_if_short(const LinkSample& sample);
   void add(const LinkSample& sample, const Classification& verdict);
 
+  /// Holds the model against an offset that one direction alone gives. That never moves the model, since a delay would
+  /// pass for heat. But the model is no further out than the two are apart, so its bound need not grow.
+  void check(LocalTime at, double offset);
+
   void add_doubt(double ns) { doubt_ += ns; }
 
   const Fit& fit() const { return kalman_.fit(); }
@@ -34,11 +38,12 @@ class LinkEstimator {
   double residual(const LinkSample& sample) const { return sample.offset - fit().offset_at(sample.at); }
 
   /// The asymmetry that may have got into the model, as of as_of().
-  double doubt() const { return doubt_; }
+  double doubt() const { return doubt_ + (check_ ? check_->error : 0); }
+  double rate_variance() const { return fit().rate_variance + (check_ ? check_->rate_variance : 0); }
   /// How far the latest measurements say that the model may be out, beyond its variances.
-  double surprise() const { return std::max(surprise_, unconfirmed_jump()) + hidden_by_noise(); }
+  double surprise() const { return std::max({surprise_, unconfirmed_jump(), contradiction_}) + hidden_by_noise(); }
   /// The latest time up to which heat would have been seen.
-  LocalTime as_of() const { return measured_at_ - classifier_.heat_lag(); }
+  LocalTime as_of() const { return (check_ ? check_->at : measured_at_) - classifier_.heat_lag(); }
   /// The bound on the model's own error.
   double error_at(LocalTime time) const { return uncertainty().distance_at(time, drift_ppb_); }
 
@@ -74,6 +79,16 @@ class LinkEstimator {
   double lag_ = 0;       ///< of the model behind the latest measurement, as far as heat could explain that
   double lately_ = 0;    ///< a short average of the small excesses, which no single sample shows
   double lasting_ = 0;   ///< a long average of the same, in which noise has cancelled
+
+  /// What check() has shown since the last exchange.
+  struct Check {
+    LocalTime at;
+    double error = 0;
+    double rate_variance = 0;
+  };
+  std::optional<Check> check_;
+  bool is_contradicted_ = false;  ///< by the last check()
+  double contradiction_ = 0;      ///< how far out the model may be, if the last two agree that it is beyond its bound
 
   /// A longer round trip that holds still, and what it did to the offset as it came.
   struct Detour {

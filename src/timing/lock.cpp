@@ -103,8 +103,16 @@ LockState Hysteresis::apply(LockState deserved, double ahead, LocalTime pulse_at
   return state_ = deserved;
 }
 
+double BoundFloor::apply(const Election& election, double bound) {
+  if (!election.had_grandmaster()) return election.leading() || was_stock_ ? floor_ : 0;
+  const LocalTime measured_at = election.estimate()->uncertainty.linked_at;
+  if (std::exchange(measured_at_, measured_at) < measured_at) floor_ = bound;
+  was_stock_ = election.led_by_stock_clock();
+  return 0;
+}
+
 Lock judge_lock(const Election& election, const std::optional<Timeline>& clock, Standing standing,
-                const Profile& profile, Hysteresis& hysteresis, LocalTime now) {
+                const Profile& profile, Hysteresis& hysteresis, BoundFloor& floor, LocalTime now) {
   ClockStatus status{.grandmaster = election.grandmaster(now), .steps_removed = election.claim().steps_removed};
   status.unusual_utc_offset = unusual_utc_offset(election.claim().time);
   if (election.source()) status.source = election.source()->neighbour->port();
@@ -113,8 +121,12 @@ Lock judge_lock(const Election& election, const std::optional<Timeline>& clock, 
   if (!clock) return {status, now + kFarSight};
 
   const Estimate& estimate = *election.estimate();
-  const double near = bound_until(election, *clock, profile, standing.pledged_here, now, now + kNearSight);
-  const double far = bound_until(election, *clock, profile, standing.pledged_here, now, now + kFarSight);
+  const double least = floor.apply(election, estimate.bound_from_leader(now + kFarSight, profile.drift_ppb));
+  const auto bound_at = [&](LocalTime until) {
+    return std::max(bound_until(election, *clock, profile, standing.pledged_here, now, until), least);
+  };
+  const double near = bound_at(now + kNearSight);
+  const double far = bound_at(now + kFarSight);
   const bool at_risk = state_of(near) != state_of(far) || estimate.rival_margin(now + kNearSight, profile.grace) !=
                                                               estimate.rival_margin(now + kFarSight, profile.grace);
   const LocalTime until = now + (at_risk ? kNearSight : kFarSight);

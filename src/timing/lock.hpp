@@ -40,8 +40,22 @@ class Hysteresis {
   LocalTime too_wide_at_;                    ///< when its bound last would not have held a lock until the next pulse
 };
 
+/// An acting leader's own time becomes show time, so its error is nothing by definition. That does not bring it any
+/// nearer to the grandmaster that it has lost. So it claims no narrower a bound than that grandmaster last gave it.
+/// Nor do its followers if the grandmaster was another maker's, whose time no quorum of ours can replace.
+class BoundFloor {
+ public:
+  /// `bound` is by the present leader. Returns the least that the clock may claim.
+  double apply(const Election& election, double bound);
+
+ private:
+  double floor_ = 0;
+  LocalTime measured_at_;
+  bool was_stock_ = false;
+};
+
 /// `clock` is what drives the converters.
 Lock judge_lock(const Election& election, const std::optional<Timeline>& clock, Standing standing,
-                const Profile& profile, Hysteresis& hysteresis, LocalTime now);
+                const Profile& profile, Hysteresis& hysteresis, BoundFloor& floor, LocalTime now);
 
 }  // namespace corvane::timing

@@ -42,20 +42,28 @@ void MessageWriter::announce_privately(PortId port, std::uint16_t sequence, Loca
   send(out, signal);
 }
 
-void MessageWriter::sync(PortId port, std::uint16_t sequence, LocalTime now) {
-  ptp::Message sync = message(ptp::Type::sync, port, sequence);
+void MessageWriter::sync(PortId port, std::uint64_t count, LocalTime now) {
+  ptp::Message sync = message(ptp::Type::sync, port, static_cast<std::uint16_t>(count));
   sync.flags = ptp::kTwoStep;
   sync.timestamp = served(now);  // an estimate, as 9.5.9.4 allows, which tells a live Sync from a recording
+  if (!keys_.empty()) sync.timestamp = with_nonce(sync.timestamp, sync_nonce(port, count));
   ByteWriter out = begin(sync);
-  send(out, sync);
+  transmit(ptp::finish(out), sync);
 }
 
-void MessageWriter::follow_up(PortId port, std::uint16_t sequence, LocalTime departed) {
-  ptp::Message follow_up = message(ptp::Type::follow_up, port, sequence);
+void MessageWriter::follow_up(PortId port, std::uint64_t count, LocalTime departed) {
+  ptp::Message follow_up = message(ptp::Type::follow_up, port, static_cast<std::uint16_t>(count));
   follow_up.timestamp = served(departed);
   ByteWriter out = begin(follow_up);
   write(out, Reading{life(port), {departed.ns}});
+  if (!keys_.empty()) write_sync_nonce(out, sync_nonce(port, count));
   send(out, follow_up);
+}
+
+void MessageWriter::plain_delay_req(PortId port, std::uint16_t sequence) {
+  const ptp::Message request = message(ptp::Type::delay_req, port, sequence);
+  ByteWriter out = begin(request);
+  transmit(ptp::finish(out), request);
 }
 
 void MessageWriter::delay_req(PortId port, std::uint16_t sequence, LocalTime now, const std::optional<Echo>& echo,
@@ -185,7 +193,10 @@ void MessageWriter::write_seats(ByteWriter& out, bool always, LocalTime now) con
 }
 
 void MessageWriter::send(ByteWriter& out, const ptp::Message& message, wire::Ipv4 to) {
-  const Bytes payload = keys_.empty() ? ptp::finish(out) : sign(out, keys_);
+  transmit(keys_.empty() ? ptp::finish(out) : sign(out, keys_), message, to);
+}
+
+void MessageWriter::transmit(Bytes payload, const ptp::Message& message, wire::Ipv4 to) {
   std::uint16_t udp_port = ptp::is_event(message.type) ? ptp::kEventPort : ptp::kGeneralPort;
   if (to == ptp::kVoteGroup.address) udp_port = ptp::kVoteGroup.port;
   transmitter_.transmit(message.source.number - 1, {{{}, udp_port}, {to, udp_port}, 0, payload},

@@ -72,8 +72,12 @@ class MessageWriter {
   /// All that an Announce would tell our own clocks, in a Signaling, which stock clocks ignore.
   void announce_privately(PortId port, std::uint16_t sequence, LocalTime now);
 
-  void sync(PortId port, std::uint16_t sequence, LocalTime now);
-  void follow_up(PortId port, std::uint16_t sequence, LocalTime departed);
+  /// `count` is of the port's earlier Syncs. Its low bits are the sequenceId.
+  void sync(PortId port, std::uint64_t count, LocalTime now);
+  void follow_up(PortId port, std::uint64_t count, LocalTime departed);
+
+  /// With no TLV and no signature, for a stock master. ptpd drops one of over 300 bytes.
+  void plain_delay_req(PortId port, std::uint16_t sequence);
   void delay_req(PortId port, std::uint16_t sequence, LocalTime now, const std::optional<Echo>& echo,
                  RoundTrip round_trip, wire::Ipv4 to = wire::ptp::kGroup,
                  const std::optional<CablingQuery>& query = {});
@@ -102,6 +106,8 @@ class MessageWriter {
   void write_ballot(ByteWriter& out, Layout layout) const;
   void write_seats(ByteWriter& out, bool always, LocalTime now) const;
   void send(ByteWriter& out, const wire::ptp::Message& message, wire::Ipv4 to = wire::ptp::kGroup);
+  void transmit(Bytes payload, const wire::ptp::Message& message, wire::Ipv4 to = wire::ptp::kGroup);
+  SyncNonce sync_nonce(PortId port, std::uint64_t count) const { return make_sync_nonce(keys_[0], life(port), count); }
   ShowTime served(LocalTime time) const { return claim().estimate.timeline.show_time(time); }
 
   const Settings& settings_;

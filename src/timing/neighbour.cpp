@@ -13,6 +13,12 @@ constexpr Duration kLongestWithoutClaim = 2s;
 /// A stock boundary clock does not tell its error. This is the constant error of G.8273.2's lowest class.
 constexpr double kStockStepNs = 50;
 
+/// The slowest rate of Delay_Reqs that a profile may ask for: one in 32 s.
+constexpr int kLongestLogRequest = 5;
+
+/// A master limits only the mean rate (IEEE 1588 9.5.11.2). A new model needs this many exchanges to give a lock.
+constexpr int kQuickExchanges = 4;
+
 /// A clock with no reference, which nobody has preferred either, has IEEE 1588's default dataset. A switch leads with
 /// that when no grandmaster reaches it, and every island has one.
 bool is_grandmaster(const Dataset& leader) { return leader < Dataset{.priority1 = 128, .priority2 = 128}; }
@@ -87,7 +93,7 @@ void Neighbour::begin_life(Life life, LocalTime now) {
   stepped_at_.reset();
   stock_ = looped_ = false;
   patience_ = {};
-  sync_interval_ = kInterval;
+  sync_interval_ = allowed_interval_ = kInterval;
   claim_ = {};
   ballot_.open(0);
 }
@@ -143,12 +149,24 @@ void Neighbour::hear_sync(const wire::ptp::Message& sync) {
     sync_interval_ = from_seconds(std::exp2(std::max<int>(sync.log_interval, kLogInterval)));
 }
 
+void Neighbour::hear_delay_resp(const wire::ptp::Message& response) {
+  if (stock_ && response.log_interval != wire::ptp::Message{}.log_interval)
+    allowed_interval_ =
+        from_seconds(std::exp2(std::clamp<int>(response.log_interval, kLogInterval, kLongestLogRequest)));
+}
+
+Duration Neighbour::request_interval() const {
+  return !link_.last_exchange() || first_exchanges_ < kQuickExchanges ? kInterval : allowed_interval_;
+}
+
 // A stock clock does not show its oscillator, only the time that it serves, and it may step that for a new master.
 void Neighbour::measure(const Exchange& exchange) {
   if (stock_ && link_.has_stepped(exchange)) {
     link_.forget_oscillator();
     stepped_at_ = exchange.we_received;
   }
+  if (!link_.last_exchange()) first_exchanges_ = 0;
+  first_exchanges_ = std::min(first_exchanges_ + 1, kQuickExchanges);
   link_.add(exchange);
   // A follower leaves its relay when the link recovers, so the link must by then hold a lock from pulse to pulse.
   // A link that never will must not keep the follower there for good.
@@ -182,8 +200,8 @@ std::uint16_t Neighbour::cost(LocalTime now) const {
 
 bool Neighbour::answers(LocalTime now) const {
   const std::optional<LocalTime> exchange = link_.last_exchange();
-  return speaks(now) && exchange &&
-         now - *exchange < kLinkTimeout + grace_ + std::max(patience_, 3 * (sync_interval_ - kInterval));
+  const Duration slowness = std::max(sync_interval_, allowed_interval_) - kInterval;
+  return speaks(now) && exchange && now - *exchange < kLinkTimeout + grace_ + std::max(patience_, 3 * slowness);
 }
 
 std::optional<Estimate> Neighbour::offer(LocalTime now) const {

@@ -42,6 +42,12 @@ class Neighbour {
   /// Notes how often a stock clock sends its Syncs.
   void hear_sync(const wire::ptp::Message& sync);
 
+  /// Notes how often a stock clock allows Delay_Reqs.
+  void hear_delay_resp(const wire::ptp::Message& response);
+
+  /// The least mean time between Delay_Reqs to a stock clock.
+  Duration request_interval() const;
+
   /// Takes one of our exchanges with the neighbour, as its follower.
   void measure(const Exchange& exchange);
 
@@ -76,6 +82,9 @@ class Neighbour {
 
   /// True once several Delay_Reqs in a row have gone unanswered.
   bool ignores_us() const { return unanswered_ * kInterval > kLeaderTimeout + 2 * grace_; }
+
+  /// True if its Syncs come, and the last Delay_Reqs had no answer, however seldom they are sent.
+  bool leaves_requests_unanswered() const { return unanswered_ > 2; }
 
   /// True if the latest exchanges, however long ago, all left the link too uncertain for a lock. A new link's first
   /// few always do.
@@ -130,6 +139,8 @@ class Neighbour {
   std::optional<LocalTime> stepped_at_;
   Duration patience_{};  ///< for a stock clock with a slower profile
   Duration sync_interval_ = kInterval;
+  Duration allowed_interval_ = kInterval;  ///< between Delay_Reqs
+  int first_exchanges_ = 0;                ///< since the link's model began, up to a few
   AnnounceData claim_;
   PathTrace path_;
   bool looped_ = false;

@@ -103,6 +103,13 @@ bool are_rivals(const LeaderTerm& other, const LeaderTerm& own) {
          !other.is_stock();
 }
 
+/// True once in each `interval` on average, and a little early so that a master's jitter costs no turn.
+bool take_turn(LocalTime& due, Duration interval, LocalTime now) {
+  if (now < due - kInterval / 4) return false;
+  due = std::max(due, now) + interval;
+  return true;
+}
+
 RoundTrip round_trip_to(const Neighbour* neighbour) { return neighbour ? neighbour->link().round_trip() : RoundTrip{}; }
 
 }  // namespace
@@ -134,6 +141,8 @@ News Port::receive(const ptp::Message& message, const Extensions& said, wire::Ip
   if (ours && said.reading->knows_only_first_layout) writer_.note_earlier_build(id_, arrived);
   const bool announce = message.type == ptp::Type::announce;
   const bool stock = announce && !ours && settings_.profile.election == ElectionKind::stock;
+  if (announce && !ours && !stock)
+    fault_watch_.note_ignored({PortFaultKind::no_profile}, message.log_interval, arrived);
 
   // Over a path that works one way no clock can prove itself. A recording of this can only make a part more modest.
   if (ours && are_rivals(said.claim->reign, writer_.claim().reign)) rival_ = {said.claim->reign.voter_list, arrived};
@@ -260,15 +269,16 @@ News Port::measure(Upstream& upstream, const ptp::Message& message, const Extens
   switch (message.type) {
     case ptp::Type::sync:
       if (!from.is_recent(message.timestamp)) break;
-      synced = requester.sync_arrived(message.sequence, arrived, message.corrected_by());
-      if ((message.flags & ptp::kTwoStep) == 0) synced = requester.sync_left(message.sequence, stamp);
+      synced = requester.sync_arrived({message.sequence, nonce_of(message.timestamp), arrived, message.corrected_by()});
+      if ((message.flags & ptp::kTwoStep) == 0) synced = requester.sync_left({message.sequence, {}, stamp}, arrived);
       break;
     case ptp::Type::follow_up:
       if (said.reading && !from.is_recent(message.timestamp)) break;
-      synced = requester.sync_left(message.sequence, stamp + message.corrected_by());
+      synced = requester.sync_left({message.sequence, said.sync_nonce, stamp + message.corrected_by()}, arrived);
       break;
     case ptp::Type::delay_resp:
       if (message.target != own_identity() || (!from.is_stock() && !answers_ours(said, arrived))) break;
+      from.hear_delay_resp(message);
       recall_from(from, said, settings_.profile);
       if (said.cabling_answer && is_same_venue(said, settings_.profile))
         take_cabling_answer(from.link(), *said.cabling_answer, arrived);
@@ -276,12 +286,22 @@ News Port::measure(Upstream& upstream, const ptp::Message& message, const Extens
     default:
       break;
   }
-  return {.from = &from, .sync = synced};
+  return synced && from.is_stock() ? take_stock_sync(arrived) : News{.from = &from, .sync = synced};
+}
+
+/// ST 2059-2 allows 128 Syncs a second, and each that is taken becomes a pulse through the whole plant.
+News Port::take_stock_sync(LocalTime now) {
+  Neighbour& from = *master_.neighbour;
+  if (!take_turn(master_.sync_due, kInterval, now)) return {.from = &from};
+  if (take_turn(master_.request_due, from.request_interval(), now)) return {.from = &from, .sync = true};
+  from.link().add(*master_.requester.latest_sync());
+  return {.from = &from, .exchange = true};
 }
 
 News Port::departed(Ticket ticket, LocalTime at) {
   const auto sequence = static_cast<std::uint16_t>(ticket);
-  if (ticket == ticket_of(ptp::Type::sync, sequence)) writer_.follow_up(id_, sequence, at);
+  if (ticket == ticket_of(ptp::Type::sync, sequence))
+    writer_.follow_up(id_, syncs_ - static_cast<std::uint16_t>(syncs_ - sequence), at);
   if (ticket != ticket_of(ptp::Type::delay_req, sequence)) return {};
   const News relayed = relay_.finish(relay_.requester.request_left(sequence, at));
   return relayed.from ? relayed : master_.finish(master_.requester.request_left(sequence, at));
@@ -297,7 +317,7 @@ News Port::Upstream::finish(const std::optional<Exchange>& exchange) {
 void Port::Upstream::follow(Neighbour* other, LocalTime now) {
   neighbour = other;
   life = other ? other->life() : 0;
-  since = now;
+  since = request_due = sync_due = now;
   address = {};
   requester.reset();
   echo.reset();
@@ -310,6 +330,21 @@ void Port::set_carrier(bool up) {
   if (up) return;
   stock_request_at_.reset();
   for (const auto& neighbour : neighbours_) neighbour->lose_carrier();
+}
+
+void Port::set_stamp_quality(const StampQuality& quality) {
+  if (std::exchange(writer_.stamps(id_), quality) == quality) return;
+  for (Upstream* upstream : {&master_, &relay_}) {
+    upstream->requester.reset();
+    upstream->echo.reset();
+  }
+  for (const auto& neighbour : neighbours_) neighbour->link().set_own_stamps(quality);
+}
+
+void Port::review_fault(bool needs_a_leader, LocalTime now) {
+  const Neighbour* master = master_.neighbour;
+  const bool is_ignored = master && master->is_stock() && master->leaves_requests_unanswered();
+  fault_watch_.update({has_carrier(), is_answered(now), is_ignored, needs_a_leader}, now);
 }
 
 bool Port::decide_state(LocalTime now) {
@@ -445,7 +480,8 @@ void Port::pulse(LocalTime now) {
     // In a switch that is unaware of PTP a longer Announce would hold up the Sync, so the seats come after it.
     if (settings_.ports[id_].unaware_between) writer_.announce_privately(id_, signals_++, now);
   } else if (!spoke_at_ || now - *spoke_at_ > kInterval * 3 / 2) {
-    speak(now);  // no Sync has come to answer, perhaps because the other end thinks that we serve
+    // No Sync has come to answer, perhaps because the other end thinks that we serve. Or the Delay_Reqs are plain.
+    if (!master_.neighbour || !master_.neighbour->is_stock() || hears_one_of_ours(now)) speak(now);
   }
 }
 
@@ -473,9 +509,10 @@ void Port::announce(LocalTime now) {
 
 /// A stock clock goes on taking its master's Syncs until the Announces time out. After a quick restart, a grandmaster
 /// that has no show time yet would steer it by the calendar. So a port that may not announce serves only our own.
-bool Port::may_sync(LocalTime now) const {
-  const auto is_ours = [now](const auto& neighbour) { return neighbour->speaks(now) && !neighbour->is_stock(); };
-  return announced_leader_ || crowded_ || std::ranges::any_of(neighbours_, is_ours);
+bool Port::may_sync(LocalTime now) const { return announced_leader_ || crowded_ || hears_one_of_ours(now); }
+
+bool Port::hears_one_of_ours(LocalTime now) const {
+  return std::ranges::any_of(neighbours_, [now](const auto& each) { return each->speaks(now) && !each->is_stock(); });
 }
 
 bool Port::is_answered(LocalTime now) const {
@@ -491,19 +528,20 @@ bool Port::may_signal(LocalTime now) const {
 bool Port::may_be_followed(LocalTime now) const { return announced_at_ && now - *announced_at_ < kLeaderTimeout; }
 
 void Port::request_delay(LocalTime now) {
-  // ST 2059-2 allows 128 Syncs a second, and each exchange would become a pulse through the whole plant.
-  const bool stock = master_.neighbour && master_.neighbour->is_stock();
-  if (stock && requested_at_ && now - *requested_at_ < kInterval * 3 / 4) return;
   for (Upstream* upstream : {&master_, &relay_}) {
     if (!upstream->requester.request(requests_, now)) continue;
-    spoke_at_ = requested_at_ = now;
     upstream->neighbour->note_request();
+    if (upstream->neighbour->is_stock()) {
+      writer_.plain_delay_req(id_, requests_++);
+      continue;
+    }
+    spoke_at_ = now;
     writer_.delay_req(id_, requests_++, now, upstream->echo, round_trip_to(upstream->neighbour),
                       request_address(*upstream, now), cabling_query(*upstream->neighbour));
   }
 }
 
-/// Transparent clocks and stock masters may take only multicast, and a clock's former followers must hear that it
+/// Transparent clocks may take only multicast, and a clock's former followers must hear that it
 /// follows.
 wire::Ipv4 Port::request_address(const Upstream& upstream, LocalTime now) const {
   const bool is_private =

@@ -11,6 +11,7 @@
 
 #include "timing/message_writer.hpp"
 #include "timing/neighbour.hpp"
+#include "timing/port_fault.hpp"
 #include "timing/port_state.hpp"
 #include "timing/requester.hpp"
 
@@ -24,7 +25,7 @@ constexpr bool is_a_device(ClockIdentity clock) { return clock >> 48 == 0x02'03;
 struct News {
   Neighbour* from = nullptr;
   bool claim = false;     ///< and ballot
-  bool exchange = false;  ///< one of ours was completed
+  bool exchange = false;  ///< one of ours was completed, or a Sync stood in for one
   bool sync = false;      ///< request_delay() should follow
   bool course = false;
 };
@@ -39,6 +40,16 @@ class Port {
   News receive(const wire::ptp::Message& message, const Extensions& said, wire::Ipv4 from, LocalTime arrived);
   News departed(Ticket ticket, LocalTime at);
   void set_carrier(bool up);
+
+  /// To be called before any stamp of the new kind is used.
+  void set_stamp_quality(const StampQuality& quality);
+
+  /// Notes an Announce of another domain.
+  void overhear(const wire::ptp::Message& announce, LocalTime arrived) {
+    fault_watch_.note_ignored({PortFaultKind::other_domain, announce.domain}, announce.log_interval, arrived);
+  }
+  void review_fault(bool needs_a_leader, LocalTime now);
+  const PortFault& fault() const { return fault_watch_.fault(); }
 
   /// Whether this clock leads, or follows `source` with a time that is good enough to relay.
   void set_good_time(bool good, const Neighbour* source) {
@@ -99,6 +110,8 @@ class Port {
     Life life = 0;
     LocalTime since;
     std::optional<Echo> echo;
+    LocalTime request_due;  ///< this and the next are for a stock master
+    LocalTime sync_due;
 
     void follow(Neighbour* other, LocalTime now = {});
     News finish(const std::optional<Exchange>& exchange);
@@ -115,6 +128,7 @@ class Port {
   void answer(Neighbour* from, bool believed, const wire::ptp::Message& request, const Extensions& said,
               wire::Ipv4 address, LocalTime arrived);
   News measure(Upstream& upstream, const wire::ptp::Message& message, const Extensions& said, LocalTime arrived);
+  News take_stock_sync(LocalTime now);
   std::optional<CablingQuery> cabling_query(const Neighbour& master) const;
   std::optional<CablingAnswer> cabling_answer(ClockIdentity follower, const CablingQuery& query, LocalTime now) const;
   void take_cabling_answer(Link& link, const CablingAnswer& answer, LocalTime now) const;
@@ -129,6 +143,7 @@ class Port {
   void dispatch(PortEvent event);
   void announce(LocalTime now);
   bool may_accept(const Neighbour& neighbour, LocalTime now) const;
+  bool hears_one_of_ours(LocalTime now) const;
   bool may_sync(LocalTime now) const;
   bool may_be_followed(LocalTime now) const;
   bool may_signal(LocalTime now) const;
@@ -147,16 +162,16 @@ class Port {
 
   Upstream master_;  ///< the best clock, in SLAVE and RELAYING and only then
   Upstream relay_;   ///< another that serves, while the master fails
+  PortFaultWatch fault_watch_;
   bool has_good_time_ = false;
   std::optional<LocalTime> spoke_at_;
   std::optional<LocalTime> announced_at_;
-  std::optional<LocalTime> requested_at_;
   std::optional<LocalTime> stock_request_at_;  ///< when a stock follower's Delay_Req was last answered
 
   std::optional<AnnouncedLeader> announced_leader_;  ///< what stock clocks have been told since the port began to serve
   LocalTime next_announce_;
   std::uint16_t announces_ = 0;
-  std::uint16_t syncs_ = 0;
+  std::uint64_t syncs_ = 0;
   std::uint16_t requests_ = 0;
   std::uint16_t signals_ = 0;
 

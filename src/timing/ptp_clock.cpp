@@ -30,6 +30,11 @@ bool knows_as_ours(const Port& port, ClockIdentity clock) {
   });
 }
 
+/// A plain two-step Sync counts for nothing until its Follow_Up names it: see SyncNonce.
+bool waits_for_follow_up(const wire::ptp::Message& message) {
+  return message.type == wire::ptp::Type::sync && (message.flags & wire::ptp::kTwoStep) != 0 && message.tlvs.empty();
+}
+
 /// When a flap elsewhere swaps a sound link's roles in step with the pulses, neither end is ever serving as its pulse
 /// comes. Both would soon take themselves to be cut off.
 bool is_starving(const Port& port, LocalTime now) {
@@ -149,15 +154,22 @@ bool PtpClock::on_message(PortId port, const wire::Datagram& datagram, LocalTime
   Extensions said;
   if (!message || !parse_extensions(message->tlvs, said)) return false;
   const ClockIdentity sender = message->source.clock;
-  if (message->domain != settings_.profile.domain || sender == settings_.identity || sender == 0) return true;
+  if (sender == settings_.identity || sender == 0) return true;
+  if (message->domain != settings_.profile.domain) {
+    if (message->type == wire::ptp::Type::announce) ports_[port].overhear(*message, arrived);
+    return true;
+  }
   if (message->type == wire::ptp::Type::management) {
     management_.on_message(port, *message, datagram.source.address, arrived);
     return true;
   }
-  // A Sync has no extension, so only its sender's identity shows. A stock clock cannot sign, and is heard only as one.
+  // A stock clock cannot sign, and is heard only as one.
   const bool poses_as_ours = said.reading || said.claim || said.echo || said.answer || said.vote ||
                              sender >> 24 == settings_.identity >> 24 || knows_as_ours(ports_[port], sender);
-  if (!writer_.keys().empty() && poses_as_ours && !is_signed(datagram.payload, writer_.keys())) return false;
+  // Such a request is meant for a stock master.
+  if (poses_as_ours && message->type == wire::ptp::Type::delay_req && message->tlvs.empty()) return true;
+  const bool must_be_signed = !writer_.keys().empty() && poses_as_ours && !waits_for_follow_up(*message);
+  if (must_be_signed && !is_signed(datagram.payload, writer_.keys())) return false;
   // After a stall, a declaration must lapse before any answer repeats it.
   electorate_.update(arrived);
   if (said.vote) {
@@ -189,6 +201,12 @@ void PtpClock::on_carrier(PortId port, bool up) {
   if (up && std::ranges::none_of(ports_, &Port::has_carrier))
     election_.listen_again(has_only_our_switches(settings_, ports_), ran_at_);
   ports_[port].set_carrier(up);
+  undecided_ = true;
+}
+
+void PtpClock::set_stamp_quality(PortId port, const StampQuality& quality) {
+  if (writer_.stamps(port) == quality) return;
+  ports_[port].set_stamp_quality(quality);
   undecided_ = true;
 }
 
@@ -324,7 +342,8 @@ PtpClock::Turn PtpClock::run(LocalTime now) {
                           poll_.has_pledged_to(election_.reign()),
                           lacks_quorum(),
                           has_rival()};
-  lock_ = judge_lock(election_, steering_.timeline(), standing, settings_.profile, hysteresis_, now);
+  lock_ = judge_lock(election_, steering_.timeline(), standing, settings_.profile, hysteresis_, bound_floor_, now);
+  if (pulse && settings_.role != ClockRole::boundary) review_faults(now);
   due_ = std::min({pulse_at_, election_.next_decision(), election_.extra_pulse(), poll_.next_vote(),
                    steering_.arrives_at(), lock_.good_until});
   for (const Port& port : ports_) due_ = std::min(due_, port.qualifies_at());
@@ -386,6 +405,12 @@ void PtpClock::review_seats(LocalTime now) {
     evidence.elsewhere = has_another_switch(settings_, ports_, now);
   }
   seats.update(evidence, now);
+}
+
+/// In the show's own election, a clock that has had a time does not miss other makers' leaders.
+void PtpClock::review_faults(LocalTime now) {
+  const bool needs_a_leader = votes_outside_ptp() ? status().grandmaster == 0 : !has_time();
+  for (Port& port : ports_) port.review_fault(needs_a_leader, now);
 }
 
 bool PtpClock::take_pulse(LocalTime now) {

@@ -25,7 +25,7 @@ class PtpClock {
   bool on_message(PortId port, const wire::Datagram& datagram, LocalTime arrived);
   void on_departure(PortId port, Ticket ticket, LocalTime departed);
   void on_carrier(PortId port, bool up);
-  void set_stamp_quality(PortId port, const StampQuality& quality) { writer_.stamps(port) = quality; }
+  void set_stamp_quality(PortId port, const StampQuality& quality);
 
   /// Only with settings for which can_change_live() is true.
   void reconfigure(const Settings& settings);
@@ -104,6 +104,9 @@ class PtpClock {
   const wire::ptp::TimeProperties& time_properties() const { return election_.claim().time; }
   const ClockStatus& status() const { return lock_.status; }
 
+  /// As of the last turn that was judged.
+  const PortFault& fault(PortId port) const { return ports_[port].fault(); }
+
   /// Whether a clock beyond `port` hears this one, and is heard.
   bool is_answered(PortId port, LocalTime now) const { return ports_[port].is_answered(now); }
 
@@ -134,6 +137,7 @@ class PtpClock {
   void hear_vote(const Extensions& said, ClockIdentity sender, LocalTime arrived);
   void review_quorum(LocalTime now);
   void review_seats(LocalTime now);
+  void review_faults(LocalTime now);
   bool take_pulse(LocalTime now);
   void follow_reference(LocalTime now);
   void count_votes(LocalTime now);
@@ -167,6 +171,7 @@ class PtpClock {
   std::optional<Timeline> best_time_;  ///< which the clock is steered towards. It jumps when the leader's time does
   std::optional<LocalTime> heard_time_at_;  ///< when the election first had an estimate
   Hysteresis hysteresis_;
+  BoundFloor bound_floor_;
   SampleClockSync clock_sync_{settings_};
   Lock lock_;
   Management management_;

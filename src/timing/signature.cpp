@@ -2,6 +2,8 @@
 
 #include <sodium.h>
 
+#include <algorithm>
+
 #include "wire/ptp.hpp"
 
 namespace corvane::timing {
@@ -39,14 +41,12 @@ std::size_t count_signatures(Bytes message) {
 }  // namespace
 
 Bytes sign(ByteWriter& message, std::span<const Key> keys) {
-  // linuxptp 3 refuses a Sync whose length takes in a TLV. So there it trails the message, in the same datagram.
-  const bool trails = wire::ptp::finish(message)[0] == static_cast<std::uint8_t>(wire::ptp::Type::sync);
   MutableBytes room;
   wire::ptp::write_tlv(message, wire::ptp::TlvType::organization_extension, [&] {
     message.sized<6>(kSignatureTag);
     room = message.take(keys.size() * sizeof(Signature));
   });
-  if (!trails) wire::ptp::finish(message);
+  wire::ptp::finish(message);
   std::uint8_t* next = room.data();
   for (const Key& key : keys) next = copy_bytes(signature_of(message.written(), keys.size(), key), next);
   return message.written();
@@ -61,6 +61,20 @@ bool is_signed(Bytes message, std::span<const Key> keys) {
     }
   }
   return false;
+}
+
+SyncNonce make_sync_nonce(const Key& key, std::uint64_t life, std::uint64_t count) {
+  std::array<std::uint8_t, 16> input{};  // shorter than any message, so that no signature is the same hash
+  store_be(input.data(), life);
+  store_be(&input[8], count);
+  Signature hash;
+  crypto_generichash(hash.data(), hash.size(), input.data(), input.size(), key.data(), key.size());
+  return nonce_of({static_cast<std::int64_t>(load_be<std::uint64_t>(hash.data()) >> 1)});
+}
+
+ShowTime with_nonce(ShowTime estimate, SyncNonce nonce) {
+  const ShowTime earliest = std::max(estimate - 500ms, ShowTime{});
+  return earliest + (1s + Duration{nonce} - Duration{nonce_of(earliest)}) % 1s;
 }
 
 }  // namespace corvane::timing

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "base/byte_cursor.hpp"
+#include "base/time.hpp"
 
 namespace corvane::timing {
 
@@ -18,5 +19,18 @@ Bytes sign(ByteWriter& message, std::span<const Key> keys);
 
 /// Whether one of its signatures was made with one of `keys`.
 bool is_signed(Bytes message, std::span<const Key> keys);
+
+/// A Sync cannot be signed: linuxptp 3 refuses one with a TLV, and linuxptp 4 one with bytes beyond its length. So the
+/// nanoseconds of its originTimestamp are a number that nobody without the key can foretell, and its signed Follow_Up
+/// repeats that number. A two-step Sync's timestamp need only be within a second (IEEE 1588 9.5.9.4).
+using SyncNonce = std::uint32_t;
+
+constexpr SyncNonce nonce_of(ShowTime origin) { return static_cast<SyncNonce>(origin.ns % 1'000'000'000); }
+
+/// For the Sync that follows `count` others in one life of a port.
+SyncNonce make_sync_nonce(const Key& key, std::uint64_t life, std::uint64_t count);
+
+/// The time nearest to `estimate` that carries `nonce`.
+ShowTime with_nonce(ShowTime estimate, SyncNonce nonce);
 
 }  // namespace corvane::timing

@@ -34,10 +34,11 @@ enum class Reason : std::uint8_t {
 
 /// What the hardware of one port does to its stamps, whatever the show declares.
 struct StampQuality {
-  Duration noise{};            ///< the most by which one stamp is wrong at random, either way
-  Duration bias{};             ///< the most by which all may be wrong alike, which no round trip shows
-  bool far_from_wire = false;  ///< they are made in software, so any part of a round trip may be all one way
-  Duration lateness{};         ///< that this host's kernel usually adds to a message. Neighbours are not told
+  Duration noise{};              ///< the most by which one stamp is wrong at random, either way
+  Duration bias{};               ///< the most by which all may be wrong alike, which no round trip shows
+  bool far_from_wire = false;    ///< they are made in software, so any part of a round trip may be all one way
+  Duration lateness{};           ///< that this host's kernel usually adds to a message. Neighbours are not told
+  bool card_has_failed = false;  ///< so the kernel stands in for it. Neighbours are not told
 
   bool operator==(const StampQuality&) const = default;
 };

@@ -1,6 +1,12 @@
 """Other people's PTP daemons, run so that they cannot touch the machine's clock."""
 
+import os
 import re
+import subprocess
+from pathlib import Path
+
+# Set LINUXPTP to the folder of another version's ptp4l and pmc, to try that one.
+LINUXPTP = Path(os.environ.get("LINUXPTP", "/usr/sbin"))
 
 # Each is also told to adjust nothing, and its namespace has no say over the clock either.
 POWERLESS = ("setpriv", "--bounding-set=-sys_time", "--inh-caps=-sys_time")
@@ -19,20 +25,25 @@ def start_ptp4l(machine, profile, ports=("red",), **settings):
     if not machine.hall.pace.strict:  # A stall must not pass for a faulty card.
         settings |= {"tx_timestamp_timeout": 10_000, "fault_reset_interval": "ASAP"}
     settings |= {"free_running": 1, "time_stamping": "software", "uds_address": name}
+    if not subprocess.check_output([LINUXPTP / "ptp4l", "-v"], text=True).startswith("3."):
+        settings["uds_ro_address"] = f"{name}.ro"
     file = machine.hall.folder / f"{name}.cfg"
     file.write_text("[global]\n" + "".join(f"{key} {value}\n" for key, value in settings.items()))
     # Its sockets are named from inside the folder, because a socket's path must be short.
     inside = ("env", "-C", machine.hall.folder, *POWERLESS)
-    ptp4l = machine.start(*inside, "/usr/sbin/ptp4l", "-f", file, *(f"-i{port}" for port in ports), "-m", "-q")
-    pmc = (*inside, "/usr/sbin/pmc", "-f", file, "-u", "-b", 0, "-i", f"{name}.pmc")
+    ptp4l = machine.start(*inside, LINUXPTP / "ptp4l", "-f", file, *(f"-i{port}" for port in ports), "-m", "-q")
+    pmc = (*inside, LINUXPTP / "pmc", "-f", file, "-u", "-b", 0, "-i", f"{name}.pmc")
     ptp4l.ask = lambda dataset: machine.run(*pmc, f"GET {dataset}").stdout
     return ptp4l
 
 
-def start_ptpd(machine, profile):
+def start_ptpd(machine, profile, leads=False):
     timers = PROFILES[profile]
+    leader = ("--masteronly", "--ptpengine:priority1=1", f"--ptpengine:log_sync_interval={timers['logSyncInterval']}")
+    leader += (f"--ptpengine:log_delayreq_interval={timers['logMinDelayReqInterval']}",)
     return machine.start(
-        *(*POWERLESS, "stdbuf", "-oL", "/usr/sbin/ptpd", "--noadjust", "--clock:no_reset=y", "--slaveonly"),
+        *(*POWERLESS, "stdbuf", "-oL", "/usr/sbin/ptpd", "--noadjust", "--clock:no_reset=y"),
+        *(leader if leads else ("--slaveonly",)),
         *("--verbose", "--ignore-lock", "--interface", "red", "--domain", timers["domainNumber"]),
         f"--ptpengine:log_announce_interval={timers['logAnnounceInterval']}",
     )

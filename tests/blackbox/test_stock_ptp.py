@@ -215,6 +215,32 @@ def test_we_follow_ptp4l_from_a_clock_that_starts_a_second_and_20_ppm_off(halls,
         assert "clock locked" not in amp.log.read_text(), "the kernel's stamps cannot show 500 ns"
 
 
+@on_the_real_clock
+def test_we_follow_ptpd(halls, pace):
+    amps = {}
+    for profile in PROFILES:
+        hall = halls(profile, profile, "stock")
+        ptpd = start_ptpd(hall.add_machine("ptpd", 200), profile, leads=True)
+        amps[profile] = ptpd, hall.add_machine("amp", AMP).start_node("device", hall.show, *hall.signed, "--verbose")
+    for profile, (ptpd, amp) in amps.items():
+        await_that(lambda: "clock read" in amp.log.read_text(), amp, ptpd, seconds=60)
+        pace.wait_for(lambda: is_close(amp), 30)
+        errors = true_errors(amp, watch_the_machines_clock(pace, 4)) * 1e6
+        print(f"{profile}: true error {np.abs(errors).max():.1f} µs at worst")
+
+
+@on_the_real_clock
+def test_a_leader_in_another_domain_or_with_peer_delay_is_named_in_the_log(halls):
+    causes = {"in domain 5, but the show uses domain 127": {"domainNumber": 5}, "peer delay": {"delay_mechanism": "P2P"}}
+    amps = {}
+    for number, (words, settings) in enumerate(causes.items()):
+        hall = halls(str(number), "st2059-2", "stock")
+        start_ptp4l(hall.add_machine("ptp4l", 200), "st2059-2", priority1=1, **settings)
+        amps[words] = hall.add_machine("amp", AMP).start_node("device", hall.show, *hall.signed)
+    for words, amp in amps.items():
+        await_that(lambda: re.search(f"red gives no time: .*{words}", amp.log.read_text()), amp)
+
+
 def contests():
     """ptp4l ties on the earlier fields, and the later ones all point to the loser."""
     for place, field in enumerate(FIELDS):

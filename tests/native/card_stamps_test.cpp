@@ -298,8 +298,7 @@ TEST(TheKernelsStamps, AreUnderABoundThatAllowsForAllThatTheyMayHide) {
   EXPECT_EQ(Host({}).states(-3), std::set{LockState::unlocked});
 }
 
-// Open: see tests/bugs/delay-reqs-come-too-fast.
-TEST(AMasterThatAllowsOneDelayReqASecond, DISABLED_GetsNoMoreFromALockedClock) {
+TEST(AMasterThatAllowsOneDelayReqASecond, GetsNoMoreFromALockedClock) {
   Host host({Driver::precise, Driver::precise});
   host.log_request_interval = 0;
   EXPECT_EQ(host.states(-3), std::set{LockState::locked});

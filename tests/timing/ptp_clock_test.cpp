@@ -29,6 +29,7 @@ class Bench : private Transmitter {
     std::array<std::uint8_t, 128> room{};
     ByteWriter out(room);
     message.source = kStranger;
+    message.domain = their_domain;
     ptp::begin(out, message);
     EXPECT_TRUE(clock.on_message(0, {.payload = ptp::finish(out)}, now));
   }
@@ -43,7 +44,7 @@ class Bench : private Transmitter {
   /// One interval of a stock master whose Sync spends 30 µs in a transparent clock.
   std::vector<Payload> serve(std::uint16_t sequence, bool two_step) {
     now += kInterval;
-    const ShowTime left = their_time(now - kCable - 30us);
+    const ShowTime left = their_time(now - kCable - 30us - sync_delay);
     const std::int64_t residence = std::int64_t{30'000} << 16;
     if (sequence % 8 == 0)
       hear({.type = ptp::Type::announce,
@@ -56,17 +57,31 @@ class Bench : private Transmitter {
     for (const Payload& payload : turn()) {
       const ptp::Message request = ptp::parse(payload).value();
       if (request.type != ptp::Type::delay_req) continue;
+      requests.push_back(payload);
+      if (!answers) continue;
       hear({.type = ptp::Type::delay_resp,
             .sequence = request.sequence,
+            .log_interval = log_request_interval,
             .timestamp = their_time(now + kCable),
             .target = request.source});
     }
     return turn();
   }
 
+  void serve_for(Duration span) {
+    for (const LocalTime until = now + span; now < until;) serve(sequence_++, true);
+  }
+
+  Duration error() const { return abs(clock.timeline()->show_time(now) - their_time(now)); }
+
   static constexpr ShowTime kCalendar{1'800'000'000'000'000'000};
   LocalTime now;
   Duration their_step{};
+  Duration sync_delay{};
+  std::uint8_t their_domain = 0;
+  std::int8_t log_request_interval = -3;
+  bool answers = true;
+  std::vector<Payload> requests;
   PtpClock clock;
 
  private:
@@ -75,6 +90,7 @@ class Bench : private Transmitter {
     if (ticket != 0 && port == 0) tickets_.push_back(ticket);
   }
 
+  std::uint16_t sequence_ = 0;
   std::vector<Payload> sent_;
   std::vector<Ticket> tickets_;
 };
@@ -109,6 +125,84 @@ TEST(AStockMaster, IsGivenUpWhenItTurnsFollowerAndSendsOnlyDelayRequests) {
 }
 
 // Found by the swarm. A switch held such a pulse back, and down a chain that added up to the leader's timeout.
+TEST(AStockMaster, GetsPlainDelayReqsFromAClockWithKeys) {
+  Bench bench(ClockRole::device, ElectionKind::stock);
+  bench.clock.set_keys({Key{1}, Key{2}});
+  bench.serve_for(5s);
+  EXPECT_EQ(bench.clock.status().state, LockState::locked);
+  for (const Payload& request : bench.requests) ASSERT_EQ(request.size(), 44);
+}
+
+TEST(AStockMaster, GetsDelayReqsAtTheRateThatItAllowsAndGivesALock) {
+  for (const std::int8_t log_interval : {-3, -2, 0, 2, 4}) {
+    Bench bench(ClockRole::device, ElectionKind::stock);
+    bench.log_request_interval = log_interval;
+    bench.serve_for(64s);
+    bench.requests.clear();
+    for (int pulse = 0; pulse < 512; ++pulse) {
+      bench.serve_for(kInterval);
+      ASSERT_EQ(bench.clock.status().state, LockState::locked) << int{log_interval};
+      ASSERT_LE(bench.error(), bench.clock.status().bound);
+    }
+    EXPECT_EQ(bench.requests.size(), 512 >> (log_interval + 3));
+  }
+}
+
+TEST(AStockMaster, WhoseSyncsAreDelayedBetweenRareDelayReqsDoesNotMoveTheClock) {
+  for (int phase = 0; phase < 16; ++phase) {
+    Bench bench(ClockRole::device, ElectionKind::stock);
+    bench.log_request_interval = 1;
+    bench.serve_for(30s + phase * kInterval);
+    bench.sync_delay = 3us;
+    for (int pulse = 0; pulse < 40; ++pulse) {
+      bench.serve_for(kInterval);
+      ASSERT_LE(bench.error(), bench.clock.status().bound);
+    }
+  }
+}
+
+TEST(AStockMaster, WhoseTimeMovesBetweenRareDelayReqsGivesNoLockAfterTwoSyncs) {
+  for (const Duration step : {3us, -3us}) {
+    Bench bench(ClockRole::device, ElectionKind::stock);
+    bench.log_request_interval = 3;
+    bench.serve_for(60s);
+    ASSERT_EQ(bench.clock.status().state, LockState::locked);
+    bench.their_step = step;
+    bench.serve_for(2 * kInterval);
+    EXPECT_LE(bench.error(), bench.clock.status().bound);
+  }
+}
+
+TEST(AStockMaster, ThatIsLostLeavesNoNarrowerBoundThanItGave) {
+  Bench bench(ClockRole::device, ElectionKind::stock);
+  bench.clock.set_stamp_quality(0, {.noise = 10us, .bias = 300us});
+  bench.serve_for(10s);
+  ASSERT_GT(bench.clock.status().bound, 300us);
+  for (int pulse = 0; pulse < 160; ++pulse) {
+    bench.now += kInterval;
+    bench.turn();
+    bench.hear({.type = ptp::Type::delay_req});  // a follower keeps it from being cut off
+    ASSERT_GT(bench.clock.status().bound, 300us) << pulse;
+  }
+}
+
+TEST(APortThatGivesNoTime, NamesTheCause) {
+  const auto fault_after = [](ElectionKind election, std::uint8_t domain, bool answers) {
+    Bench bench(ClockRole::device, election);
+    bench.their_domain = domain;
+    bench.answers = answers;
+    bench.serve_for(3s);
+    EXPECT_EQ(bench.clock.fault(0), PortFault{});
+    bench.serve_for(3s);
+    EXPECT_EQ(bench.clock.fault(1), PortFault{}) << "it has no carrier";
+    return bench.clock.fault(0);
+  };
+  EXPECT_EQ(fault_after(ElectionKind::stock, 0, true), PortFault{});
+  EXPECT_EQ(fault_after(ElectionKind::stock, 5, true), (PortFault{PortFaultKind::other_domain, 5}));
+  EXPECT_EQ(fault_after(ElectionKind::stock, 0, false), PortFault{PortFaultKind::no_delay_resp});
+  EXPECT_EQ(fault_after(ElectionKind::show, 0, true), PortFault{PortFaultKind::no_profile});
+}
+
 TEST(APulse, IsPassedOnEvenJustAfterASwitchsOwn) {
   Bench bench(ClockRole::boundary, ElectionKind::stock);
   bench.clock.on_carrier(1, true);
