@@ -106,7 +106,7 @@ void get_device(Service& service, const Call& call) {
   if (device == survey.devices.end()) return call.refuse(404, call.text("name") + " is not a device");
 
   Json gaps = Json::array();
-  for (const control::Incident& incident : service.lookout.gaps_at(*node)) {
+  for (const auto& [incident, channels] : service.lookout.gaps_at(*node)) {
     const media::Gap& gap = std::get<media::Gap>(incident.what);
     const bool own = gap.stream < service.show.streams.size();
     const auto live =
@@ -115,6 +115,7 @@ void get_device(Service& service, const Call& call) {
     const media::Cadence cadence((own ? service.show.streams[gap.stream].media : live->route.selected()).format);
     gaps.push_back({{"incident", view_of(service.show, control::DeviceIncident{*node, incident})},
                     {"length_ms", 1000.0 * gap.packets / cadence.packets_per_second()}});
+    if (channels) gaps.back()["channels"] = *channels;
   }
   call.answer({{"device", view_of(service.show, *device)}, {"gaps", std::move(gaps)}});
 }

@@ -16,16 +16,23 @@ void remember(std::deque<T>& list, T latest) {
 }
 
 /// A long outage is reported piece by piece, and is shown as one gap.
-void remember_gap(std::deque<control::Incident>& list, const control::Incident& incident) {
-  const media::Gap& gap = std::get<media::Gap>(incident.what);
-  for (control::Incident& each : list) {
-    media::Gap& earlier = std::get<media::Gap>(each.what);
+void remember_gap(std::deque<StatusPoller::RecentGap>& list, const control::DeviceIncident& news,
+                  const alarms::Survey& survey) {
+  const media::Gap& gap = std::get<media::Gap>(news.incident.what);
+  for (StatusPoller::RecentGap& each : list) {
+    media::Gap& earlier = std::get<media::Gap>(each.incident.what);
     if (earlier.output != gap.output || earlier.stream != gap.stream || earlier.cause != gap.cause) continue;
     if (earlier.first + earlier.packets != gap.first) break;
     earlier.packets += gap.packets;
     return;
   }
-  remember(list, incident);
+  remember(list, {news.incident});
+  const auto device = std::ranges::find(survey.devices, news.node, &control::ListedDevice::node);
+  if (device == survey.devices.end()) return;
+  for (const control::ListedRoute& it : device->routes) {
+    if (it.route.output == gap.output && it.route.selected().id == gap.stream)
+      list.front().channels = it.route.channels;
+  }
 }
 
 std::uint64_t digest_of(const std::vector<control::ListedDevice>& devices) {
@@ -58,7 +65,7 @@ StatusPoller::StatusPoller(const show::Show& show, NodeId home, http::Server& se
       ++changes_;
     const auto* news = std::get_if<control::DeviceIncident>(&event);
     if (news && std::holds_alternative<media::Gap>(news->incident.what))
-      remember_gap(gaps_[news->node], news->incident);
+      remember_gap(gaps_[news->node], *news, survey_);
   });
   look();
 }

@@ -13,6 +13,11 @@ namespace corvane::api {
 
 class StatusPoller {
  public:
+  struct RecentGap {
+    control::Incident incident;
+    std::optional<int> channels;  ///< of its route then, if that was listed
+  };
+
   StatusPoller(const show::Show& show, NodeId home, http::Server& server, ControllerQueue& hatch);
 
   /// Before the server starts.
@@ -45,7 +50,7 @@ class StatusPoller {
   /// The latest few of each, newest first, since this controller started.
   const std::deque<std::pair<Duration, alarms::Alarm>>& cleared() const { return cleared_; }
   const std::deque<std::pair<Duration, alarms::Succession>>& successions() const { return successions_; }
-  const std::deque<control::Incident>& gaps_at(NodeId node) const { return gaps_[node]; }
+  const std::deque<RecentGap>& gaps_at(NodeId node) const { return gaps_[node]; }
 
  private:
   void look();
@@ -64,7 +69,7 @@ class StatusPoller {
   Duration vanished_age_{};  ///< of its last report, at the last survey
   std::deque<std::pair<Duration, alarms::Alarm>> cleared_;
   std::deque<std::pair<Duration, alarms::Succession>> successions_;
-  std::vector<std::deque<control::Incident>> gaps_;
+  std::vector<std::deque<RecentGap>> gaps_;
   std::vector<std::function<void(const alarms::Change&)>> listeners_;
 };
 
