@@ -62,7 +62,7 @@ def search(page, words):
 def mute_these(page):
     page.press("Mute these")
     page.press("Mute now")
-    page.shows("#news", "acknowledged")
+    page.shows("#news", ": acknowledged")
 
 
 @at_both_widths
@@ -71,7 +71,7 @@ def test_the_question_is_in_sight_however_far_the_list_is_scrolled(page, api, wi
     search(page, "box-keys")
     page.until(lambda: len(page.texts("#outputs tr")) == 8)
     page.press("Invert box-keys:1")
-    page.shows("#news", "acknowledged")
+    page.shows("#news", ": acknowledged")
     assert page.run("return (document.querySelector('main').scrollTop = 200, document.querySelector('main').scrollTop)") > 100
     page.run("arguments[0].click()", page.button("Mute these"))
     assert page.run(IS_UNCOVERED, page.find(".confirmation p")) and page.run(IS_UNCOVERED, page.button("Mute now"))
@@ -109,7 +109,7 @@ def test_a_reload_that_drops_a_mute_says_so_until_that_is_dismissed(page, api):
     page.press("Dismiss")
     search(page, "bar-amp")
     page.press("Mute bar-amp:1")
-    page.shows("#news", "acknowledged")
+    page.shows("#news", ": acknowledged")
     page.driver.refresh()
     page.find("main > *")
     assert not page.texts("#unfinished")

@@ -39,7 +39,7 @@ export function meaningsOf(words: string, { plant, routes }: Live, namesReceiver
       these: `every output that plays ${stream}${playing.some((it) => it.backup === stream) ? ", or has it as its backup" : ""}`,
     });
   }
-  const inZone = [...plant.devices.values()].filter(({ zone, outputs }) => isIt(zone) && outputs > 0);
+  const inZone = [...plant.devices.values()].filter(({ zone, outputs, displays }) => isIt(zone) && outputs > displays);
   if (inZone.length > 0) {
     const [{ zone }] = inZone;
     meanings.push({
