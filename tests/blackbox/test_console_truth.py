@@ -118,8 +118,10 @@ def test_a_reload_that_drops_a_mute_says_so_until_that_is_dismissed(page, api):
 @at_both_widths
 def test_a_racks_page_the_patch_and_the_overview_say_what_is_muted(page, api, width):
     page.resize(width, 800)
+    top = page.find("main").rect["y"]
     set_mute(api, "field-array", output=2)
     page.shows(".banner .mutes", "1 output muted")
+    assert page.find("main").rect["y"] == top
     page.shows(".zone h2", "1 output muted")
     page.shows(".zone .chip", "field-array1 muted")
     page.go("devices/field-array")
