@@ -323,7 +323,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-forced-apply-rested-on-the-store](bug-forced-apply-rested-on-the-store.md) | An apply with `--switched-off` was acknowledged though only the store had it, and forked the show |
 | [bug-forced-apply-was-held-back](bug-forced-apply-was-held-back.md) | An apply with `--switched-off` reached a healthy plant late |
 | [bug-foreign-hiccup-fails-the-show](bug-foreign-hiccup-fails-the-show.md) | One hiccup of a foreign sender left the show failing |
-| [bug-foreign-move-has-no-mark](bug-foreign-move-has-no-mark.md) | A foreign sender that moved its offset a little played early or late with no mark (open) |
+| [bug-foreign-move-has-no-mark](bug-foreign-move-has-no-mark.md) | A foreign sender that moved its offset a little played early or late with no mark (a limit) |
 | [bug-foreign-near-offset-never-followed](bug-foreign-near-offset-never-followed.md) | A foreign sender that restarted with an offset under 1 s away was never followed |
 | [bug-foreign-never-returns-to-its-own-offset](bug-foreign-never-returns-to-its-own-offset.md) | A receiver that had followed a near offset never went back to its route's own |
 | [bug-foreign-rate-found-late-or-never](bug-foreign-rate-found-late-or-never.md) | A foreign sender at another rate sounded for 2 s, or for ever if it was under 40% fast |
