@@ -8,6 +8,9 @@
 namespace corvane::media {
 namespace {
 
+/// The longest by which the packets of one burst are taken to pass each other.
+constexpr Duration kOvertaking = 5ms;
+
 Route with_source(Route route, const Stream& stream, std::uint16_t first_channel) {
   route.stream = stream;
   route.first_channel = first_channel;
@@ -42,6 +45,7 @@ SourcePair::SourcePair(const Route& route, Duration latency, MergedStream& first
       backup(with_source(route, route.backup->stream, route.backup->first_channel), latency, backup_stream, actions),
       known(route),
       backup_from_(route.is_on_backup() ? SampleTime{} : kNoStamp),
+      backup_leads_from_(backup_from_.get()),
       news_(news) {
   for (PatchedRoute* source : {&first, &backup}) {
     source->pair = this;
@@ -75,8 +79,13 @@ bool SourcePair::unselected_lacks_input() const {
 
 // A sender that has only stalled goes on where it left off, and the latency may have covered all of that.
 void SourcePair::before_first_plays(const Copy& copy, ShowTime now) {
-  if (failed_ && copy.stamp >= *failed_) fail_over(now);
-  failed_.reset();
+  if (failed_ && copy.stamp >= *failed_) {
+    returned_ = returned_.value_or(now);
+    backup_leads_from_.set(std::min(*failed_, backup_from_.get()));
+    end_wait_for_backlog(now);
+  } else {
+    forget_failure();
+  }
   alone_ = 0;
   first_until_ = std::max(first_until_, end_of(copy, first));
   first_lacks_.set(missing_channels_in(copy.datagram, first_lacks_.get()));
@@ -84,6 +93,18 @@ void SourcePair::before_first_plays(const Copy& copy, ShowTime now) {
   if (first_lacks_from_ && (!lacks || copy.stamp > backup_heard_until_ + samples_in(kFailOverAfter + first.latency)))
     would_fail_again_.set(false);
   first_lacks_from_ = lacks ? std::optional(first_lacks_from_.value_or(copy.stamp)) : std::nullopt;
+}
+
+// The newest packets of a sender that has stalled can overtake its backlog. The backup plays on meanwhile.
+void SourcePair::end_wait_for_backlog(ShowTime now) {
+  if (now < *returned_ + kOvertaking && now + 2 * kOvertaking < time_of(*failed_) + first.latency) return;
+  fail_over(now);
+  forget_failure();
+}
+
+void SourcePair::forget_failure() {
+  failed_.reset();
+  if (std::exchange(returned_, std::nullopt)) backup_leads_from_.set(backup_from_.get());
 }
 
 // The stamp is chosen ahead, and from the packets alone, so that every receiver of the route switches on one sample.
@@ -122,6 +143,7 @@ void SourcePair::after_backup_came(const Copy& copy, bool has_played, ShowTime n
     const Duration enough = first.stream.merge().newest() < 0 ? kFirstSourcePatience : kFailOverAfter;
     if (alone_ - beyond >= samples_in(enough)) failed_ = backup_until_ - beyond;
   }
+  if (returned_) end_wait_for_backlog(now);
   if (failed_ && copy.arrived >= time_of(*failed_) + first.latency) fail_over(now);
   weigh_missing_channels(copy, now);
 }
@@ -133,6 +155,7 @@ void SourcePair::fail_over(ShowTime now) {
     return;
   const SampleTime from = std::max(*failed_, whole_millisecond(sample_at(now) - samples_in(first.latency) + 1));
   for (Playout& part : parts) part.report_stats();
+  backup_leads_from_.set(from);
   backup_from_.set(from);
   news_.store(true, std::memory_order_release);
   for (Playout& part : parts) part.give_way(from);

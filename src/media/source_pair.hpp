@@ -35,7 +35,7 @@ class SourcePair {
   /// True while the other source lacks an input of the route that the selected one has.
   bool unselected_lacks_input() const;
   Precedence precedence(const PatchedRoute& source, SampleTime stamp) const {
-    return (&source == &backup) == (stamp >= backup_from_.get()) ? Precedence::selected : Precedence::fallback;
+    return (&source == &backup) == (stamp >= backup_leads_from_.get()) ? Precedence::selected : Precedence::fallback;
   }
 
   /// With both sources, on the outputs of `part`.
@@ -51,9 +51,12 @@ class SourcePair {
 
  private:
   void weigh_missing_channels(const Copy& copy, ShowTime now);
+  void end_wait_for_backlog(ShowTime now);
+  void forget_failure();
   void fail_over(ShowTime now);
 
   Shared<SampleTime> backup_from_;
+  Shared<SampleTime> backup_leads_from_;  ///< the same, or `failed_` while the first source's backlog may still come
   Shared<bool> would_fail_again_;
   std::atomic<bool>& news_;
   SampleTime first_until_;  ///< the end of its newest packet
@@ -61,6 +64,7 @@ class SourcePair {
   PacketNumber counted_ = -1;          ///< each part of the route tells of the same packet
   std::int64_t alone_ = 0;             ///< samples that the backup has played since the first last came
   std::optional<SampleTime> failed_;   ///< the stamp at which those were enough
+  std::optional<ShowTime> returned_;   ///< when the first source came again, with a stamp beyond that
   Shared<std::uint64_t> first_lacks_;  ///< the channels of its stream that have no input
   Shared<std::uint64_t> backup_lacks_;
   std::optional<SampleTime> first_lacks_from_;  ///< some of the route's channels

@@ -72,5 +72,32 @@ TEST(SourcePair, KeepsTheSideThatSoundsIfTheBackupHasOnlyTheOther) {
   EXPECT_FALSE(fails_over(false));
 }
 
+/// At a latency of 50 ms, the first source stalls from packet 50 to packet 75. Any backlog comes just behind packet 75.
+/// Returns the first packet from which the backup is selected.
+std::optional<std::int64_t> failover_after_a_stall(bool has_backlog) {
+  ReceiverBench bench(AudioFormat{2, 48});
+  const Route route{.stream = bench.route.stream, .channels = 2, .backup = {{stream_of(1, AudioFormat{2, 48})}}};
+  bench.receiver.set_latency(50ms, {}, 1);
+  bench.receiver.patch({&route, 1}, bench.cadence.stamp(bench.origin + 10));
+  for (int n = 0; n < 200; ++n) {
+    const Stream& backup = route.backup->stream;
+    bench.deliver(bench.sent(n) + kTransit, Leg::red, backup, ReceiverBench::bytes_of(backup, bench.origin + n));
+    if (n < 50 || n >= 75) bench.arrive(n, Leg::red, bench.sent(n) + kTransit);
+    if (n >= 50 && n < 75 && has_backlog) bench.arrive(n, Leg::red, bench.sent(77));
+  }
+  bench.run_until(bench.sent(200));
+  if (bench.receiver.take_failovers().empty()) return std::nullopt;
+  const std::int64_t from = bench.cadence.first_from(bench.started.at(0)) - bench.origin;
+  for (const ReceiverBench::Handed& block : bench.handed)
+    EXPECT_FALSE(block.route.stream.id == 0 && block.packet - bench.origin >= from &&
+                 block.precedence == Precedence::selected);
+  return from;
+}
+
+TEST(SourcePair, DoesNotFailOverIfANewPacketOnlyOvertookABacklogThatIsInTime) {
+  EXPECT_EQ(failover_after_a_stall(true), std::nullopt);
+  EXPECT_EQ(failover_after_a_stall(false), 70);
+}
+
 }  // namespace
 }  // namespace corvane::media
