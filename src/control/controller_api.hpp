@@ -56,7 +56,8 @@ struct ListedCue {
 struct ListedOutput {
   OutputSettings settings;
   std::int32_t delay_samples = 0;
-  bool is_pending = false;  ///< the receiver has not reported those settings yet
+  bool is_pending = false;       ///< the receiver has not reported those settings yet
+  std::uint32_t patched_by = 0;  ///< the tag_of() the last request to set its source
 };
 
 struct ListedDevice {
@@ -149,6 +150,7 @@ struct KeyProgress {
   Generation oldest_accepted = 0;   ///< rises once every node has saved `in_use`, or when the file retires a generation
   std::vector<NodeId> waiting_for;  ///< nodes that have not saved the newest, or have not dropped the retired
   std::string trouble;              ///< with the key file, for people
+  std::uint32_t plant_id = 0;       ///< see Keyring
 };
 
 /// A receiver's table has a new version in the store.

@@ -91,6 +91,7 @@ void find_wav(const Backup& backup, const show::Show& running, show::Stream& sav
 }  // namespace
 
 Backup backup_of(show::Show running, Snapshot tables) {
+  tables.outgoing.clear();  // no file holds them
   running.latency = running.written_latency.value_or(running.latency);
   AsWritten written{.nodes_were = restored_renames(running.nodes), .streams_were = restored_renames(running.streams)};
   save_file_labels(running.nodes, written.output_labels, written.crews_outputs);

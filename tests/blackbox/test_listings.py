@@ -5,9 +5,9 @@ import http.client
 import tomllib
 
 import pytest
-from live import PATIENCE_S, eventually
+from live import PATIENCE_S, eventually, running
 from nmos import Client
-from patching import add, patchable, show_file
+from patching import Api, add, patchable, remove, show_file
 from product import as_file
 
 pytestmark = pytest.mark.rig
@@ -95,3 +95,26 @@ def test_the_export_never_passes_a_pending_route_for_the_live_one(tmp_path):
 
         eventually(is_refused)
         assert b"wedge-1 had not confirmed" in api.send("GET", "/export?unconfirmed=true").body
+
+
+def test_the_export_has_what_plays_on_under_a_swap_that_was_overtaken_in_part(tmp_path):
+    spare = '{ name = "spare", kind = "stage-box", switch = "core" },\n]\nstream = [{ name = "talk", from = "spare" }, '
+    show = as_file(show_file(tmp_path).read_text().replace("]\nstream = [", spare), tmp_path / "spare.toml")
+    with running("up", show) as plant:
+        api = Api(plant.status()["controllers"][0]["api"])
+        eventually(api.is_settled)
+        fault(plant, "power-off", "node=spare")
+        swap = api.patch(add("talk", "array"), wait_ms=0).json
+        api.acknowledged(add("vocal", "array"))
+        eventually(lambda: api.send("GET", f"/requests/{swap['id']}").json["outcome"] == "superseded")
+        exported = eventually(lambda: (answer := api.send("GET", "/export")).status == 200 and answer.body.decode())
+        assert [(each["output"], each["stream"]) for each in tomllib.loads(exported)["route"]] == [(1, "vocal"), (2, "main")]
+
+
+def test_a_backup_is_made_while_a_rack_that_is_off_has_yet_to_lose_a_route(tmp_path):
+    with patchable(tmp_path) as (plant, api):
+        fault(plant, "power-off", "node=array")
+        eventually(lambda: api.get("/routes?receiver=array")["routes"][0]["standing"] == "unconfirmed")
+        assert api.patch(remove("array"), wait_ms=0).status == 202
+        answer = api.send("GET", "/backup?unconfirmed=true")
+        assert answer.status == 200 and answer.json["routes"] == [], answer.body

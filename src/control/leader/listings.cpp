@@ -49,6 +49,11 @@ class RouteLister {
 
   bool has_changes_under_way() const { return !under_way_.empty(); }
 
+  /// A request that has been overtaken in part has ended, while its other outputs may still wait for their stream.
+  bool may_play_other_routes() const {
+    return has_changes_under_way() || mirror_.table().has_rows(Table::Kind::kOutgoing);
+  }
+
   /// After power-up its outputs are silent for a moment, which no change of its patch explains.
   bool is_starting() const {
     const auto is_settled = [&](const Feed& feed) { return !change_of(feed); };
@@ -135,7 +140,7 @@ void list_playing(const Plant& plant, const Mirror& mirror, const RouteLister& l
                   LocalTime now) {
   const Status& status = *mirror.link().status();
   const auto feed_in = [](const ListedRoute& it) { return feed_of(it.route); };
-  if (!listed.has_queue && !lister.has_changes_under_way()) return;
+  if (!listed.has_queue && !lister.may_play_other_routes()) return;
   // Unlike the last status, the mirror is never older than an acknowledged change.
   const Feeds playing = sounding_feeds(mirror.table());
   listed.has_pending_routes = !std::ranges::equal(playing, listed.routes, {}, {}, feed_in) ||
@@ -168,14 +173,14 @@ std::vector<ListedOutput> list_settings(const Outputs& outputs, const Outputs& r
   for (const proto::Output& output : outputs) {
     const OutputSettings settings = settings_of(output);
     const bool is_pending = listed.size() < reported.size() && settings_of(reported[listed.size()]) != settings;
-    listed.push_back({settings, static_cast<std::int32_t>(output.delay()), is_pending});
+    listed.push_back({settings, static_cast<std::int32_t>(output.delay()), is_pending, output.patched_by()});
   }
   return listed;
 }
 
 /// These may be sounding whether or not the receiver is heard.
 void list_outgoing(const Plant& plant, const Mirror& mirror, const RouteLister& lister, ListedDevice& listed) {
-  if (!listed.has_queue && !lister.has_changes_under_way()) return;
+  if (!listed.has_queue && !lister.may_play_other_routes()) return;
   const auto source_of = [&](StreamId stream) {
     return plant.knows(stream) && !plant.stream(stream).removed ? &plant.stream(stream).source : nullptr;
   };
@@ -193,9 +198,8 @@ void list_outgoing(const Plant& plant, const Mirror& mirror, const RouteLister& 
 void list_held_mutes(const Status& status, std::vector<ListedOutput>& listed) {
   for (const media::OutputId output : status.held_mutes) {
     if (output >= listed.size()) continue;
-    OutputSettings settings = listed[output].settings;
-    settings[Setting::mute] = 1;
-    listed[output] = {settings, listed[output].delay_samples, true};
+    listed[output].settings[Setting::mute] = 1;
+    listed[output].is_pending = true;
   }
 }
 
