@@ -150,7 +150,8 @@ class Service {
   StatusPoller lookout;
   std::deque<std::uint64_t> logged_orders;  ///< the marks of the last orders in the show log
   std::map<Uid, wire::Sdp> given_sdps;      ///< the last of each of the show's streams
-  std::optional<pid_t> launcher;            ///< the rig's, which can inject faults. Set it before start()
+  std::uint32_t plant_id = 0;     ///< of the keys. It is set before any other answer comes from the controller
+  std::optional<pid_t> launcher;  ///< the rig's, which can inject faults. Set it before start()
 
  private:
   void follow(const control::StoredShow& stored);

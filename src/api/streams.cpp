@@ -104,6 +104,7 @@ std::string sdp_of(Service& service, const std::vector<control::ListedDevice>& d
     grandmaster = sender->health->clock.grandmaster;
 
   wire::Sdp sdp = media::describe(own.name, own.media, {grandmaster, show.timing.domain});
+  sdp.plant = service.plant_id;
   sdp.information = media::describe_channels(own.media, own.labels.texts, wire::kLongestSdp / 4);
   if (sdp.origin == wire::Ipv4{} && sender != devices.end() && sender->addresses)
     sdp.origin = media::origin_among(*sender->addresses);
@@ -118,6 +119,8 @@ std::string sdp_of(Service& service, const std::vector<control::ListedDevice>& d
 }
 
 void serve_streams(Service& service) {
+  service.hatch.ask([](ControllerApi& desk) { return desk.keys().plant_id; },
+                    [&service](std::uint32_t id) { service.plant_id = id; });
   const auto add = [&](const char* path, void (*get)(Service&, const Call&)) {
     service.router.add({"GET", path, Role::viewer, [&service, get](const Call& call, auto) { get(service, call); }});
   };

@@ -20,7 +20,7 @@ Duration queueing_time(double audio_bytes, double line_rate) {
 Source foreign_source(std::string name, media::Stream stream) {
   Source source{std::move(name), stream};
   source.stream.id = 0;
-  source.stream.uid = 0;
+  source.stream.uid = source.stream.sender = 0;
   source.stream.id = static_cast<StreamId>(digest_of(encode(source))) | media::kForeignBit;
   return source;
 }

@@ -39,6 +39,10 @@ bool is_in_format_of(const Stream& foreign, const Stream& own) {
          (said ? said->channels == std::get<AudioFormat>(own.format).channels : foreign.format == told.format);
 }
 
+bool is_of_another_plant(const Stream& foreign, std::uint32_t plant) {
+  return foreign.sender != 0 && foreign.sender != plant;
+}
+
 Result<> check_flow(const Flow& flow) {
   const auto [group, port] = flow.group;
   // 224.0.0.0/23 is for the network's own protocols, and PTP is among them.
@@ -101,6 +105,7 @@ Stream foreign_stream(const wire::Sdp& sdp) {
   if (sdp.paths.size() == 1 && sdp.paths.front().mid == only(Leg::red)) stream.flows.blue = {};
   if (sdp.paths.size() == 1 && sdp.paths.front().mid == only(Leg::blue)) stream.flows.red = {};
   if (std::in_range<Uid>(sdp.session)) stream.uid = static_cast<Uid>(sdp.session);
+  stream.sender = sdp.plant;
   // Which grandmaster it names is no matter: that changes during a show, and the timestamps tell the truth.
   stream.dialect = {media.payload_type, std::visit([](const auto& format) { return format.bits; }, media.format),
                     media.ptp ? media.clock_offset : std::nullopt, sdp.paths.back().payload_type};
@@ -167,13 +172,23 @@ bool would_receive(const PerLeg<Flow>& flows, const Stream& own) {
   });
 }
 
-bool tells_of(const Stream& foreign, const Stream& own) {
-  if (foreign.format.index() != own.format.index() || !would_receive(foreign.flows, own)) return false;
+bool tells_of(const Stream& foreign, const Stream& own, std::uint32_t plant) {
+  if (is_of_another_plant(foreign, plant) || foreign.format.index() != own.format.index() ||
+      !would_receive(foreign.flows, own))
+    return false;
   const bool names_its_source = std::ranges::any_of(kLegs, [&](Leg leg) {
     const Flow& said = foreign.flows[leg];
     return said.source != wire::Ipv4{} && (said == own.flows.red || said == own.flows.blue);
   });
-  return foreign.uid == own.uid || (names_its_source && is_in_format_of(foreign, own));
+  return (foreign.uid == own.uid && foreign.sender == plant) || (names_its_source && is_in_format_of(foreign, own));
+}
+
+std::string describe_clash(const Stream& foreign, std::string_view name, std::uint32_t plant) {
+  if (is_of_another_plant(foreign, plant))
+    return fmt::format(
+        "that SDP is another plant's, and its group carries this show's own {}; give one of the shows other `groups`",
+        name);
+  return fmt::format("that group carries the show's own {}, which is not as described; send to another", name);
 }
 
 }  // namespace corvane::media

@@ -21,7 +21,8 @@ inline wire::Ipv4 origin_among(const PerLeg<wire::Ipv4>& addresses) {
 }
 
 /// The foreign stream that `sdp` tells of, still without an id. To route it, put it in control::Edit::foreign.
-/// Its `uid` is the SDP's session, which for one of the show's own streams is that stream's uid.
+/// Its `uid` is the SDP's session, which for one of the show's own streams is that stream's uid. Its `sender` is the
+/// SDP's plant.
 /// Of two paths the first is red, unless they are named the other way. A lone path is listened for on both networks,
 /// unless describe_foreign() has named it for one.
 Stream foreign_stream(const wire::Sdp& sdp);
@@ -42,7 +43,11 @@ bool shares_a_group(const Stream& foreign, const Stream& own);
 bool would_receive(const PerLeg<Flow>& flows, const Stream& own);
 
 /// Whether `foreign` was made from the SDP of `own`, or of one of its legs. A group alone does not show that: it must
-/// have its session too, or else its source and its format.
-bool tells_of(const Stream& foreign, const Stream& own);
+/// have its session too, or else its source and its format. Plants that began from one file share their sessions, so
+/// a session counts only with the number of this `plant`, and nothing counts with another's.
+bool tells_of(const Stream& foreign, const Stream& own, std::uint32_t plant);
+
+/// For people: why `foreign`, which has a group of the show's own stream of that `name`, cannot be routed.
+std::string describe_clash(const Stream& foreign, std::string_view name, std::uint32_t plant);
 
 }  // namespace corvane::media

@@ -70,7 +70,7 @@ struct Stream {
   PerLeg<Flow> flows;
   std::optional<Dialect> dialect{};  ///< of a foreign stream
   Uid uid = 0;                       ///< of one of the show's own streams
-  Uid sender = 0;                    ///< and of the device that sends it
+  Uid sender = 0;                    ///< and of the device that sends it. See foreign_stream() too
   std::uint32_t birth = 0;  ///< with `uid`, its id. It follows from the version of the show that added the stream
   /// The bits that are flipped in its SSRC, within kSaltedBits. They follow from `birth` and from its card's inputs.
   std::uint32_t ssrc_salt = 0;

@@ -82,6 +82,7 @@ std::vector<Announcer::Session> Announcer::wanted() const {
   for (const auto& [name, stream] : streams_) {
     wire::Sdp sdp = media::describe(name, stream, {grandmaster_, ptp_domain_});
     sdp.origin = origin_;
+    sdp.plant = plant_id_;
     const std::size_t first = sessions.size();
     sessions.push_back({sdp});
     for (const Leg leg : kLegs) sessions.push_back({one_leg_of(sdp, leg), leg});

@@ -17,7 +17,7 @@ using ChannelLabels = std::map<Uid, std::vector<std::string>>;  ///< by stream
 /// It allocates only when the streams, the grandmaster or the device's address change.
 class Announcer {
  public:
-  explicit Announcer(platform::Network& network) : network_(network) {}
+  explicit Announcer(platform::Network& network, std::uint32_t plant_id = 0) : network_(network), plant_id_(plant_id) {}
 
   /// A stream that is unchanged keeps its version and its hash, and one that is gone is withdrawn.
   void set_streams(std::vector<control::Source> streams, std::uint8_t ptp_domain, ChannelLabels labels = {});
@@ -46,6 +46,7 @@ class Announcer {
   void send(const Session& session);
 
   platform::Network& network_;
+  std::uint32_t plant_id_;
   std::vector<control::Source> streams_;
   ChannelLabels labels_;
   std::uint8_t ptp_domain_ = 0;

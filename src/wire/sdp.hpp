@@ -74,6 +74,7 @@ struct Sdp {
   bool is_sent_twice = false;  ///< a lone path carries both copies (RFC 7104's temporal redundancy). It is not written
   std::vector<std::string> extensions{};  ///< the values of a=extmap (RFC 8285, 5)
   std::string information{};              ///< of each m= section: its i= line, if not empty. It is not read
+  std::uint32_t plant = 0;  ///< a=x-corvane-plant: the number in the keys of the sender's plant. Zero if there is none
 
   bool operator==(const Sdp&) const = default;
 };

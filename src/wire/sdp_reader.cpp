@@ -319,6 +319,8 @@ Result<Sdp> parse_sdp(std::string_view text) {
     Sdp sdp = read_session(sections[0]);
     std::tie(sdp.media, sdp.paths) = read_section(sections[1]);
     sections.size() > 2 ? add_second_leg(sdp, sections[0], sections[2]) : note_copies(sdp, sections[1]);
+    if (const auto line = sections[1].find("a=x-corvane-plant:"))
+      sdp.plant = whole_number<std::uint32_t>(line->value).value_or(0);
     for (const Line& line : sections[1].all("a=extmap:")) {
       if (sdp.extensions.size() < kMostExtensions) sdp.extensions.push_back(sdp::plain(line.value, kLongestExtension));
     }

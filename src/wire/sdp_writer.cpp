@@ -56,6 +56,7 @@ std::string write_origin(const Sdp& sdp) {
 std::string write_sdp(const Sdp& sdp) {
   std::string text = fmt::format("v=0\r\n{}s={}\r\nt=0 0\r\n", write_origin(sdp), sdp.name.empty() ? "-" : sdp.name);
   if (sdp.paths.size() == 2) text += fmt::format("a=group:DUP {} {}\r\n", sdp.paths[0].mid, sdp.paths[1].mid);
+  if (sdp.plant != 0) text += fmt::format("a=x-corvane-plant:{}\r\n", sdp.plant);
   for (const std::string& extension : sdp.extensions) text += fmt::format("a=extmap:{}\r\n", extension);
   for (const SdpPath& path : sdp.paths) text += section(sdp.media, path, sdp.information);
   return text;

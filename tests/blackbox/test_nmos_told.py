@@ -8,7 +8,6 @@ from nmos import NOW, Client, Registry
 from patching import add, apis_of, ask, patchable, playing, show_file
 from product import as_file
 from test_nmos import FOREIGN, OFF, after, is_over, salvo, wait_until_armed
-from test_successor_clients import StillOpen
 
 pytestmark = pytest.mark.rig
 
@@ -80,16 +79,24 @@ def test_a_narrower_stream_ends_all_of_the_one_before_and_spares_the_neighbours(
     eventually(lambda: playing(plant) - playing(plant, "array") == left)
 
 
-@pytest.mark.xfail(reason="an open bug", strict=True, raises=StillOpen)
-def test_a_narrower_stream_ends_the_one_before_beyond_a_patch_of_the_crews(room):
+@pytest.mark.parametrize("is_activated_again", [False, True])
+def test_a_narrower_stream_ends_the_one_before_beyond_a_patch_of_the_crews(room, is_activated_again):
     _, api, client = room
     assert client.patch("wedge-1:1", client.connection_to("drums")).status == 200
     api.acknowledged(add("vocal", "wedge-1", 4))
+    if is_activated_again:
+        assert client.patch("wedge-1:1", ON).status == 200
+        assert feeds(api, "wedge-1") == [(1, 3, "drums", 1), (4, 1, "vocal", 1), (5, 4, "drums", 5)]
     assert client.patch("wedge-1:1", client.connection_to("keys")).status == 200
-    left = feeds(api, "wedge-1")
-    assert left[:2] == [(1, 2, "keys", 1), (4, 1, "vocal", 1)]
-    if left[2:]:
-        raise StillOpen(left)
+    assert feeds(api, "wedge-1") == [(1, 2, "keys", 1), (4, 1, "vocal", 1)]
+
+
+def test_a_narrower_stream_spares_the_very_same_channels_if_the_crew_has_patched_them(room):
+    _, api, client = room
+    assert client.patch("wedge-1:1", client.connection_to("drums")).status == 200
+    api.acknowledged(add("drums", "wedge-1", 3, first_channel=3, channels=2))
+    assert client.patch("wedge-1:1", client.connection_to("keys")).status == 200
+    assert feeds(api, "wedge-1") == [(1, 2, "keys", 1), (3, 2, "drums", 3)]
 
 
 def test_a_narrower_stream_spares_the_crews_own_route_of_the_one_before(room):

@@ -10,7 +10,6 @@ from live import PATIENCE_S, eventually, rig_module, running
 from patching import Api
 from product import as_file
 from test_console_handling import BE_PATIENT, IS_IN_SIGHT, TOO_WIDE
-from test_successor_clients import StillOpen
 
 pytestmark = rig_module("outputs")
 

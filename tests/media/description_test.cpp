@@ -51,12 +51,28 @@ TEST(ForeignDescription, TellsOfOurStreamOnlyByItsSessionOrElseItsSourceAndForma
     if (!session) sdp.session = 0;
     if (!source) sdp.paths.front().source = {};
     if (!format) sdp.media.format = wire::SdpAudio{16, 2};
-    return tells_of(foreign_stream(sdp), own);
+    return tells_of(foreign_stream(sdp), own, 0);
   };
   EXPECT_TRUE(is_ours(true, false, true));
   EXPECT_TRUE(is_ours(false, true, true));
   EXPECT_FALSE(is_ours(false, false, true));
   EXPECT_FALSE(is_ours(false, true, false));
+}
+
+TEST(ForeignDescription, OfAPlantThatBeganFromTheSameFileNeverTellsOfOurStream) {
+  const auto is_ours = [](std::uint32_t said_plant, wire::Ipv4 source) {
+    const Flow flow{source, {wire::Ipv4::of(239, 1, 0, 1), 5004}};
+    const Stream own{.format = AudioFormat{1}, .flows = {flow, flow}, .uid = 77};
+    wire::Sdp sdp = describe("mix", own, {});
+    sdp.paths.resize(1);
+    sdp.plant = said_plant;
+    return tells_of(foreign_stream(wire::parse_sdp(wire::write_sdp(sdp)).value()), own, 5);
+  };
+  EXPECT_TRUE(is_ours(5, {}));
+  EXPECT_FALSE(is_ours(7, {}));
+  EXPECT_FALSE(is_ours(0, {}));
+  EXPECT_TRUE(is_ours(0, wire::Ipv4::of(10, 1, 0, 5)));
+  EXPECT_FALSE(is_ours(7, wire::Ipv4::of(10, 1, 0, 5)));
 }
 
 }  // namespace

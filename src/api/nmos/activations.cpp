@@ -72,7 +72,8 @@ void Connections::count_salvos() {
 
 void Connections::begin(const Ticket& ticket) {
   if (ticket->terminal->kind == Kind::receiver)
-    ticket->stream = own_stream_in(service_.show, resolved(service_.show, *ticket->terminal, ticket->staged));
+    ticket->stream =
+        own_stream_in(service_.show, service_.plant_id, resolved(service_.show, *ticket->terminal, ticket->staged));
   edit_of(*ticket);  // so that a mistake is refused now, and not when its time comes
   if (!time_) return ticket->done({503, kNoTime});
   Json& activation = ticket->staged["activation"];
@@ -170,6 +171,7 @@ void Connections::prepare(const Ticket& ticket, std::vector<Ticket>& tickets, st
   }
   note_disabled(*ticket);
   ticket->parts = left_over(*ticket, ticket->edit.value_or(control::Edit{control::Verb::remove}));
+  note_tag(*ticket);
   ticket->cuts = whole_route_feeding(*ticket->terminal);
   if (ticket->cuts) ticket->cuts->channels = uncut_channels(ticket->terminal->node, *ticket->cuts);
   const Duration left = std::max<Duration>(until(ticket->at), 0s);
@@ -256,7 +258,8 @@ void Connections::keep_crews_patches() {
     const control::Feeds feeds = feeds_at_its_time(*ticket);
     for (const control::Feed& part : std::exchange(ticket->parts, {})) {
       const control::Feeds there = disables ? feeds : control::within(feeds, part.outputs);
-      if (std::ranges::any_of(there, [&](const control::Feed& it) { return is_same_part(it, part); })) {
+      if (std::ranges::any_of(there, [&](const control::Feed& it) { return is_same_part(it, part); }) &&
+          (disables || has_patched(*ticket->terminal, *device(ticket->terminal->node), part.outputs.first))) {
         ticket->parts.push_back(part);
         continue;
       }
@@ -342,14 +345,16 @@ void Connections::note_active(const Ticket& ticket) {
             .stream = stream_of(route),
             .disabled = route ? std::nullopt : notes.disabled,
             .cut = is_cut ? notes.cut : std::nullopt,
-            .disabled_parts = std::move(notes.disabled_parts)}};
+            .disabled_parts = std::move(notes.disabled_parts),
+            .tags = std::move(notes.tags)}};
   notes.staged["activation"] = no_activation();
   if (route && ticket->edit) notes.channels = ticket->edit->channels.value_or(0);
   // A neighbour of the same salvo may have cut it already.
   if (route) note_cut(terminal.node, route->output, notes.channels);
   if (route && ticket->cuts && ticket->cuts->output < terminal.index)
     note_cut(terminal.node, ticket->cuts->output, ticket->cuts->channels);
-  const bool has_moved = route && ticket->stream && own_stream_in(service_.show, notes.active) != *ticket->stream;
+  const bool has_moved =
+      route && ticket->stream && own_stream_in(service_.show, service_.plant_id, notes.active) != *ticket->stream;
   // One of the show's own streams is taken on both legs, however few were asked for.
   if (route)
     notes.active["transport_params"] = parameters_of(service_.show, catalogue_, terminal, route)["transport_params"];

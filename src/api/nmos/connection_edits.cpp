@@ -3,6 +3,8 @@
 
 #include "api/nmos/connections.hpp"
 #include "api/nmos/parameters.hpp"
+#include "control/plant.hpp"
+#include "control/table/edit.hpp"
 
 namespace corvane::api::nmos {
 namespace {
@@ -93,19 +95,36 @@ control::Feeds Connections::parts_at_its_time(const Activation& activation) cons
   return parts;
 }
 
-/// What would play on of the receiver's last activation, beyond the outputs of a narrower stream.
+/// Whether one of its activations was the last request to set that output's source.
+bool Connections::has_patched(const Terminal& terminal, const control::ListedDevice& receiver,
+                              media::OutputId output) const {
+  const auto notes = notes_.find(terminal.id);
+  return notes != notes_.end() && output < receiver.outputs.size() &&
+         std::ranges::count(notes->second.tags, receiver.outputs[output].patched_by) > 0;
+}
+
+/// What would play on of the receiver's own activations, beyond the outputs of a narrower stream.
 control::Feeds Connections::left_over(const Activation& activation, const control::Edit& edit) const {
   const Terminal& terminal = *activation.terminal;
-  const std::optional<media::Route> whole = whole_route_feeding(terminal);
-  if (edit.verb != control::Verb::add || !whole || whole->output != terminal.index) return {};
-  const int first = edit.output + edit.channels.value_or(1);
-  const int end = edit.output + std::min<int>(whole->channels, channels_patched(terminal.node, edit.output));
-  if (first >= end) return {};
-  control::Feeds feeds = control::within(
-      feeds_at_its_time(activation), {static_cast<media::OutputId>(first), static_cast<std::uint16_t>(end - first)});
-  std::erase_if(feeds, [&](const control::Feed& it) {
-    return it.stream != whole->stream.id || it.first_channel - it.outputs.first != whole->first_channel - whole->output;
-  });
+  const control::ListedDevice* receiver = device(terminal.node);
+  if (edit.verb != control::Verb::add || !receiver) return {};
+  const auto end = static_cast<media::OutputId>(receiver->outputs.size());
+  control::Feeds feeds = feeds_at_its_time(activation);
+  const StreamId foreign = edit.foreign ? control::foreign_source(edit.stream, *edit.foreign).stream.id : 0;
+  const auto is_left_over = [&](const control::ListedRoute& now, media::OutputId output) {
+    if (output < edit.output + edit.channels.value_or(1) || !has_patched(terminal, *receiver, output) ||
+        (edit.foreign ? now.route.stream.id == foreign : now.stream == edit.stream))
+      return false;
+    const control::Feeds then = control::within(feeds, {output, 1});
+    return !then.empty() && is_same_part(then[0], control::within({control::feed_of(now.route)}, {output, 1})[0]);
+  };
+  std::vector<bool> stays(end, true);
+  for (const control::ListedRoute& now : receiver->routes) {
+    for (media::OutputId output = now.route.output; output < now.route.output + now.route.channels; ++output)
+      stays[output] = !is_left_over(now, output);
+  }
+  control::apply({.cleared = control::spans_of(stays)}, feeds);
+  if (feeds.empty()) return {};
   // The other activations of its salvo are not in the listing yet.
   for (media::OutputId output = 0; output < end; ++output) {
     const auto notes = notes_.find(catalogue_.receiver(terminal.node, output).id);
@@ -115,6 +134,17 @@ control::Feeds Connections::left_over(const Activation& activation, const contro
       control::apply({.cleared = {{output, other->edit->channels.value_or(1)}}}, feeds);
   }
   return feeds;
+}
+
+/// Before it is submitted, since it may take effect after its client has been answered.
+void Connections::note_tag(const Activation& activation) {
+  const control::ListedDevice* receiver = device(activation.terminal->node);
+  if (!receiver || !activation.edit || activation.edit->verb != control::Verb::add) return;
+  std::vector<std::uint32_t>& tags = notes_[activation.terminal->id].tags;
+  std::erase_if(tags, [&](std::uint32_t tag) {
+    return std::ranges::count(receiver->outputs, tag, &control::ListedOutput::patched_by) == 0;
+  });
+  tags.push_back(control::tag_of(control::key_of(activation.request)));
 }
 
 control::Patch Connections::with_removals(control::Patch patch, const control::Feeds& feeds) {
@@ -204,7 +234,7 @@ std::optional<control::Edit> Connections::edit_of(const Activation& activation) 
   std::optional<media::Route> before = route_before(terminal);
   if (before && before->output == terminal.index) before->channels = channels_again(activation, *before);
   const Json parameters = resolved(service_.show, terminal, activation.staged);
-  const Uid own = activation.stream ? *activation.stream : own_stream_in(service_.show, parameters);
+  const Uid own = activation.stream ? *activation.stream : own_stream_in(service_.show, service_.plant_id, parameters);
   control::Edit edit = edit_for(service_.show, terminal, parameters, own, before ? &*before : nullptr);
   for (const control::ListedRoute& part : parts_before(terminal)) keep_name(part, edit);
   if (edit.verb != control::Verb::remove || !whole) return edit;

@@ -85,6 +85,7 @@ class Connections {
   std::optional<media::Route> whole_route_feeding(const Terminal& terminal) const;
   control::Feeds feeds_at_its_time(const Activation& activation) const;
   control::Feeds parts_at_its_time(const Activation& activation) const;
+  bool has_patched(const Terminal& terminal, const control::ListedDevice& receiver, media::OutputId output) const;
   control::Feeds left_over(const Activation& activation, const control::Edit& edit) const;
   std::optional<media::Route> route_before(const Terminal& terminal) const;
   std::vector<control::ListedRoute> parts_before(const Terminal& terminal) const;
@@ -121,6 +122,7 @@ class Connections {
   void prepare(const Ticket& ticket, std::vector<Ticket>& tickets, std::vector<Submission>& submissions);
   static control::Reply submit(control::ControllerApi& desk, Submission it,
                                std::optional<std::vector<control::LogEntry>>& log);
+  void note_tag(const Activation& activation);
   void note_disabled(const Activation& activation);
   void note_cut(NodeId node, media::OutputId output, std::uint16_t channels);
   void name_sender(const Terminal& terminal, Json& parameters) const;

@@ -56,12 +56,13 @@ bool Cut::has_left(const media::Route& route) const {
 
 std::optional<std::string> stored_text(const Notes& notes) {
   if (notes.staged.is_null() && notes.active.is_null() && !notes.disabled && !notes.cut && !notes.failure &&
-      notes.channels == 0)
+      notes.channels == 0 && notes.tags.empty())
     return std::nullopt;
   Json fields{{"staged", notes.staged},
               {"active", notes.active},
               {"has_staged_since", notes.has_staged_since},
-              {"channels", notes.channels}};
+              {"channels", notes.channels},
+              {"tags", notes.tags}};
   if (!notes.staged.is_null()) {
     for (Json& value : fields["staged"]["activation"]) value = nullptr;
   }
@@ -83,6 +84,7 @@ Notes read_notes(const std::string& text) try {
   Notes notes{.has_staged_since = fields.at("has_staged_since"), .channels = fields.at("channels")};
   notes.staged = fields.at("staged");
   notes.active = fields.at("active");
+  notes.tags = fields.value("tags", notes.tags);
   if (fields.contains("stream")) notes.stream = source_in(fields["stream"]).stream;
   if (fields.contains("disabled")) notes.disabled = route_in(fields["disabled"]).route;
   for (const Json& part : fields.value("parts", Json())) notes.disabled_parts.push_back(route_in(part));

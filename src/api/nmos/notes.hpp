@@ -37,6 +37,7 @@ struct Notes {
   std::optional<Cut> cut{};
   std::vector<control::ListedRoute> disabled_parts{};  ///< of `disabled`, with their names and backups
   std::optional<Failure> failure{};                    ///< until the next activation, or a patch of another stream
+  std::vector<std::uint32_t> tags{};                   ///< of its activations, as ListedOutput::patched_by has them
 };
 
 /// Empty if there is nothing to keep. A scheduled activation is left out, since the diary has that.

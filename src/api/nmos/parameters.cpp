@@ -285,7 +285,7 @@ Json with_present_port(const show::Show& show, const Terminal& terminal, Json pa
   return parameters;
 }
 
-Uid own_stream_in(const show::Show& show, const Json& parameters) {
+Uid own_stream_in(const show::Show& show, std::uint32_t plant, const Json& parameters) {
   if (parameters["master_enable"] == false) return 0;
   const PerLeg<media::Flow> flows = flows_in(parameters);
   const Json& file = parameters["transport_file"];
@@ -295,9 +295,10 @@ Uid own_stream_in(const show::Show& show, const Json& parameters) {
     if (!media::would_receive(flows, own.media)) continue;
     // A file that was staged for other groups says nothing of these.
     const bool is_described = described && media::shares_a_group(*described, own.media);
-    if (is_described && described->uid == own.media.uid) return own.media.uid;
+    if (is_described && described->uid == own.media.uid && described->sender == plant) return own.media.uid;
     if (own.removed) continue;
-    if (!is_described || media::tells_of({0, described->format, flows, described->dialect}, own.media))
+    if (!is_described ||
+        media::tells_of({0, described->format, flows, described->dialect, 0, described->sender}, own.media, plant))
       found = own.media.uid;
   }
   return found;

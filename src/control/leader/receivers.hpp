@@ -52,6 +52,7 @@ class Receivers {
   void follow(const StoredShow& show, bool is_founded, bool is_from_nodes, LocalTime now);
 
   const Plant& plant() const { return plant_; }
+  std::uint32_t plant_id() const { return sender_.plant_id(); }
   const Mirrors& mirrors() const { return mirrors_; }
   const Mirror& at(Uid receiver) const { return mirrors_.at(receiver); }
   const ShowTimeEstimator& time() const { return time_; }

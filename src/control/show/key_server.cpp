@@ -185,8 +185,12 @@ void KeyServer::retire_before(Generation oldest) {
 }
 
 KeyProgress KeyServer::progress() const {
-  KeyProgress progress{
-      keys_.ring().newest().number, in_use_, std::max(oldest_accepted_, keys_.ring().oldest().number), {}, trouble_};
+  KeyProgress progress{keys_.ring().newest().number,
+                       in_use_,
+                       std::max(oldest_accepted_, keys_.ring().oldest().number),
+                       {},
+                       trouble_,
+                       plant_id()};
   for (const auto& [node, peer] : peers_) {
     if (peer.member.is_controller()) progress.newest = std::max(progress.newest, peer.reported.newest);
   }

@@ -51,6 +51,7 @@ class KeyServer {
   std::size_t send(Uid to, const Message& message);
 
   void run(LocalTime now);
+  std::uint32_t plant_id() const { return keys_.ring().plant_id; }
   KeyProgress progress() const;
 
   /// Whether a generation has been retired since the last call.
