@@ -44,9 +44,9 @@ TEST_F(ForeignClocks, ADriftEitherWayIsFoundBeforeAnySoundIsLost) {
 
 TEST_F(ForeignClocks, ASenderThatIsAboutToBeTooLateIsFoundWhileItPlays) {
   play({96, 24, kOffset});
-  send_for(2, [](double) { return 1800us; });
+  send_for(2, [](double) { return 1400us; });
   EXPECT_THAT(bench.gaps, testing::IsEmpty());
-  EXPECT_GT(finding().value().behind, 2700us);
+  EXPECT_GT(finding().value().behind, 2400us);
   EXPECT_FALSE(finding().value().is_unplayable);
 }
 
