@@ -22,7 +22,8 @@ constexpr Duration kPlainlyAhead = 5ms;
 /// A sample may share a packet of ours with one that is this much older.
 constexpr Duration kRepacking = 1ms;
 /// Beyond these a sender is off show time. The first leaves some warning before kPlainlyAhead. For the second, AES67
-/// lets a sender hold a packet back for 17 ms at most.
+/// lets a sender hold a packet back for 17 ms at most. At a short latency the bound is 5/8 of that, which leaves room
+/// for kRepacking.
 constexpr Duration kUsualLead = 2ms;
 constexpr Duration kUsualLag = 20ms;
 /// A drift is told once it has used this much of the latency, or a sixteenth if that is less.
@@ -94,7 +95,7 @@ void ForeignClock::watch_drift(Duration age, ShowTime arrival) {
   if (!described_ || !ages) return;
   const auto [least, most] = std::minmax(ages->first, ages->second);
   const Duration latest = cadence_.deadline(0, latency_) - ShowTime{};
-  if (most < -kUsualLead || least > std::min(latest * 3 / 4, latest - latency_ + kUsualLag))
+  if (most < -kUsualLead || least > std::min(latest * 5 / 8, latest - latency_ + kUsualLag))
     finding_.behind = ages->first;
   finding_.is_unplayable = most < earliest_age_ || least > latest;
 }

@@ -79,7 +79,7 @@ TEST_F(ForeignClocks, JitterStallsAndNewPathsAreNoWrongClock) {
   play({96, 24, kOffset});
   const auto late = [](double second) -> Duration {
     if (std::fmod(second, 7) < 0.001) return 600ms;
-    return static_cast<int>(second / 5) % 4 * 400us;
+    return static_cast<int>(second / 5) % 4 * 300us;
   };
   for (int each = 0; each < 60; ++each) {
     send_for(1, late);
