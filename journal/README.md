@@ -52,6 +52,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [routes](routes.md) | Whole tables, versioned by show time, in the store first and then on the receiver's disk. |
 | [last-words](last-words.md) | Every answer is saved before it is said. A scene's sample is pencilled in, and a swap waits for its stream. |
 | [retries](retries.md) | Both disks remember a receiver's last 4,096 requests, in pages that are sent once. |
+| [replace-only-what-was-seen](replace-only-what-was-seen.md) | An apply, or an edit with no date, replaces only what it saw, or waits |
 | [migration](migration.md) | Format 3 is converted once, where a disk or a store is opened. |
 | [fresh-nights](fresh-nights.md) | Every failing night of the large swarm, with its cause and its fix. |
 | [waits](waits.md) | The silence before a route begins is a gap with a cause of its own. |
@@ -157,6 +158,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [sound-card-delay](sound-card-delay.md) | The latency runs from socket to socket. A late first period was taken for drift, and cost half a minute of alignment. |
 | [foreign-restart](foreign-restart.md) | A receiver follows a restarted sender by its announcement, proved by the packets, or by the packets' age. |
 | [swarm-locks](swarm-locks.md) | The swarm's failures of locks, bounds and elections, traced: links under heavy noise, leases at a handover, flicker, and relays behind transparent switches. |
+| [sorting-failed-nights](sorting-failed-nights.md) | Each failed night is `wrong` or `late`, and what the wrong ones came to |
 
 ## Checks and reviews
 

@@ -771,7 +771,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-unaware-switches-echo-in-the-rig](bug-unaware-switches-echo-in-the-rig.md) | In the rig, outputs behind unaware switches echoed with no fault |
 | [bug-unchanged-sheet-pinned-the-delays](bug-unchanged-sheet-pinned-the-delays.md) | An unchanged sheet kept a device's next delay from the crew's routes |
 | [bug-unchanged-sheet-swapped-a-foreign-stream](bug-unchanged-sheet-swapped-a-foreign-stream.md) | An unchanged sheet put another guest's stream on an output |
-| [bug-undated-edit-follows-a-cue](bug-undated-edit-follows-a-cue.md) | An edit that was taken before the controller knew the time came after a later armed change (partly open) |
+| [bug-undated-edit-follows-a-cue](bug-undated-edit-follows-a-cue.md) | An edit that was taken before the controller knew the time came after a later armed change |
 | [bug-undescribed-network-hides-a-delay](bug-undescribed-network-hides-a-delay.md) | Behind undescribed transparent clocks, a delay from power-up gave a false lock |
 | [bug-uneven-foreign-packets-lost-in-turns](bug-uneven-foreign-packets-lost-in-turns.md) | A foreign stream of uneven packets lost samples that one network had delivered |
 | [bug-unheard-controller-lists-an-old-show](bug-unheard-controller-lists-an-old-show.md) | A controller that had heard no node listed an old show as the show |

@@ -12,3 +12,5 @@ That [played the wrong sound](bug-superseded-cue-played-all-the-same.md) and was
 A fix needs two more things. The switcher's forecast must drop the same cues as the table, and none that it has already patched. And the racks of one request must decide together, though a cue fires with no controller.
 
 **Test.** `tests/bugs/armed-edit-ignores-its-if-version`, which is expected to fail.
+
+**Later.** [Mended](../replace-only-what-was-seen.md), and its case became an ordinary test.

@@ -11,3 +11,5 @@
 **Cost.** That edit is `unavailable` until the apply commits.
 
 **Test.** `ALaterBackup.*`. What is open: `tests/bugs/stuck-apply-overwrites-a-later-backup`.
+
+**Later.** [Mended](../replace-only-what-was-seen.md), and its case became an ordinary test.
