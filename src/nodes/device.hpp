@@ -134,7 +134,7 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   std::optional<StatusReporter> status_reporter_;  ///< if it has a keeper
   std::optional<LocalTime> metered_until_;
   std::optional<LocalTime> time_kept_;  ///< the turn in which the timekeeper last ran
-  Announcer announcer_{network_};
+  Announcer announcer_{network_, platform_.keys.ring().plant_id};
 };
 
 }  // namespace corvane::nodes
