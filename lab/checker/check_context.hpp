@@ -17,6 +17,7 @@
 #include "checker/sample_track.hpp"
 #include "checker/show_times.hpp"
 #include "checker/show_versions.hpp"
+#include "media/cadence.hpp"
 
 namespace corvane::checker {
 
@@ -90,7 +91,13 @@ struct CheckContext {
 
   /// What makes the receiver's count of the count of the stream's sender, if the two are to agree on show time.
   Duration right_shift(StreamId stream, NodeId receiver, TrueTime at) const {
-    return sample_clocks[sender_at(stream, at)].renumbering_at(at) - sample_clocks[receiver].renumbering_at(at);
+    return renumbering_of(stream, sender_at(stream, at), at) - sample_clocks[receiver].renumbering_at(at);
+  }
+
+  /// A camera keeps its pictures on show time's grid, so for video this is a whole number of frames.
+  Duration renumbering_of(StreamId stream, NodeId sender, TrueTime at) const {
+    const Duration total = sample_clocks[sender].renumbering_at(at);
+    return total == 0ns ? total : media::Cadence(format_of(stream)).in_whole_frames(total);
   }
 
   /// For margins, where the latency changes during the run.

@@ -143,7 +143,7 @@ Grounds Excuses::grounds(const Delivery& delivery, NodeId sender) {
   all["no-show-time"] = delivery.stamped_in(context_.without_time[sender]) - captured(delivery);
   all["muted-while-unlocked"] = delivery.stamped_in(context_.may_mute[delivery.receiver], in_flight);
   if (!delivery.cadence.is_video() || !is_shifted(context_, delivery)) return all;
-  // A camera that has been renumbered keeps its own frames, and each counts as the receiver's next.
+  // The frames of a camera with another renumbering fall between the receiver's, and each counts as the next.
   const std::int64_t frame = delivery.cadence.packets_per_frame();
   const Spans widened = mapped(union_of(all), [&](Span span) {
     return Span{span.lower() - frame, span.upper() + frame};
@@ -219,7 +219,7 @@ Spans Excuses::captured(const Delivery& delivery) const {
     for (const auto& [at, run] : log->second) {
       const NodeId cables = context_.sender_at(delivery.stream, at - 1ns);
       const NodeHistory& sender = context_.history.node(cables);
-      const Duration shift = context_.sample_clocks[cables].renumbering_at(at) -
+      const Duration shift = context_.renumbering_of(delivery.stream, cables, at) -
                              context_.sample_clocks[delivery.receiver].renumbering_at(std::min(at, last));
       const std::int64_t first = run.first + delivery.cadence.packets_in(shift);
       // Another life may count the same packets, by another time.
@@ -263,8 +263,9 @@ Spans Excuses::packets_named(const evidence::Harmed& harmed, const Delivery& del
   Spans packets;
   for (const TrueTime at : {start_of(delivery.time), start_of(delivery.time) + 1500ms, end_of(delivery.time)}) {
     const Duration shift = context_.right_shift(delivery.stream, delivery.receiver, at);
-    const media::Place place = cadence.moved({harmed.rtp_timestamp, harmed.position}, -sender.renumbering_at(at));
-    if (const auto sent = cadence.packet_at(place, delivery.clock(start_of(delivery.time)) - shift)) {
+    const media::Place place{harmed.rtp_timestamp, harmed.position};
+    const ShowTime near = delivery.clock(start_of(delivery.time)) - shift;
+    if (const auto sent = cadence.packet_at(place, near, sender.renumbering_at(at))) {
       const media::PacketNumber first = *sent + cadence.packets_in(shift);
       packets += Span{first, first + harmed.packets} & delivery.packets;
     }

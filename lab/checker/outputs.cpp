@@ -97,7 +97,7 @@ void OutputJudge::judge_place(const OutputKey& key, const Sound& sound, Duration
   bool right = false;
   for (const TrueTime sent : margins) {
     for (const TrueTime received : margins) {
-      const Duration shift = context_.sample_clocks[sender].renumbering_at(sent) -
+      const Duration shift = context_.renumbering_of(sound.stream, sender, sent) -
                              context_.sample_clocks[key.first].renumbering_at(received);
       right |= abs(sound.shift - shift) <= tolerance;
     }

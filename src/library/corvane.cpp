@@ -165,13 +165,12 @@ int64_t corvane_next_picture(const corvane_device* device, int stream, int64_t f
   if (input == nullptr || !is_time(from)) return CORVANE_INVALID;
   const media::Cadence cadence(input->source().stream.format);
   if (!cadence.is_video()) return CORVANE_INVALID;
-  const SampleMap map = device->ports.map();
-  return map.show_time(cadence.stamp(cadence.first_from(map.count({from})))).n;
+  return cadence.stamp(cadence.first_from({from})).n;
 }
 
 int corvane_send_picture(corvane_device* device, int stream, int64_t sample, const void* pixels, size_t bytes) {
   return send(device, stream, sample, [&](ProgramInput& input, media::SampleTime now, SampleMap map) {
-    return input.write_picture(map.count({sample}), {static_cast<const std::uint8_t*>(pixels), bytes}, now);
+    return input.write_picture({sample}, {static_cast<const std::uint8_t*>(pixels), bytes}, now, map);
   });
 }
 

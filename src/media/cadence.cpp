@@ -45,29 +45,34 @@ ShowTime Cadence::send_time(PacketNumber packet) const {
   return start + Duration{packet % packets_per_frame_ * frame_start(1, kNanosecondRate) / packets_per_frame_};
 }
 
-Place Cadence::place_of(PacketNumber packet) const {
-  if (!is_video()) return {static_cast<std::uint32_t>(stamp(packet).n)};
-  return {static_cast<std::uint32_t>(frame_start(packet / packets_per_frame_, kVideoClockRate)),
+Place Cadence::place_of(PacketNumber packet, Duration renumbering) const {
+  if (!is_video()) return {static_cast<std::uint32_t>(stamp(packet).n + renumbering / 1ms * 48)};
+  const PacketNumber in_show_time =
+      renumbering == 0ns ? packet : std::max<PacketNumber>(packet - packets_in(-renumbering), 0);
+  return {static_cast<std::uint32_t>(frame_start(in_show_time / packets_per_frame_, kVideoClockRate)),
           static_cast<std::uint16_t>(packet % packets_per_frame_)};
 }
 
 std::int64_t Cadence::packets_in(Duration span) const {
-  const __int128_t scaled = __int128_t{span / 1ms} * rate_numerator_;
-  const std::int64_t divisor = rate_denominator_ * 1000;
+  if (!is_video()) return (span / 1ms * 48 + (span > 0ns ? samples_per_packet_ - 1 : 0)) / samples_per_packet_;
+  const __int128_t scaled = __int128_t{span.count()} * rate_numerator_;
+  const std::int64_t divisor = rate_denominator_ * kNanosecondRate;
   return static_cast<std::int64_t>(scaled / divisor + (scaled % divisor > 0)) * packets_per_frame_;
 }
 
-Duration Cadence::excess_over(Duration span) const {
-  const __int128_t frames = packets_in(span) / packets_per_frame_;
-  return Duration{static_cast<std::int64_t>(frames * rate_denominator_ * kNanosecondRate / rate_numerator_)} - span;
+// Rounded down, so that packets_in() gives the same packets back.
+Duration Cadence::length_of(std::int64_t packets) const {
+  const __int128_t scaled = __int128_t{packets / packets_per_frame_} * rate_denominator_ * kNanosecondRate;
+  return Duration{static_cast<std::int64_t>(scaled / rate_numerator_ - (scaled % rate_numerator_ < 0))};
 }
 
-std::optional<PacketNumber> Cadence::picture_packet_at(Place place, ShowTime near) const {
-  const std::int64_t tick = extend(place.timestamp, near.ns / kNanosecondRate * kVideoClockRate);
+std::optional<PacketNumber> Cadence::picture_packet_at(Place place, ShowTime near, Duration renumbering) const {
+  const std::int64_t tick = extend(place.timestamp, (near + renumbering).ns / kNanosecondRate * kVideoClockRate);
   if (tick < 0 || place.position >= packets_per_frame_) return std::nullopt;
   const std::int64_t frame = first_frame_from(tick, kVideoClockRate);
   if (frame_start(frame, kVideoClockRate) != tick) return std::nullopt;
-  return frame * packets_per_frame_ + place.position;
+  const PacketNumber first = frame * packets_per_frame_ + (renumbering == 0ns ? 0 : packets_in(-renumbering));
+  return first < 0 ? std::nullopt : std::optional(first + place.position);
 }
 
 SampleTime Cadence::nearest_stamp(std::uint32_t timestamp, ShowTime near) const {

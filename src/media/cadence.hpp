@@ -53,23 +53,30 @@ class Cadence {
     return time_of(stamp(packet) + playout_offset(latency));
   }
 
-  Place place_of(PacketNumber packet) const;
-
-  /// The same place with a timestamp that is later by `span`, a whole number of milliseconds.
-  Place moved(Place place, Duration span) const {
-    return {static_cast<std::uint32_t>(place.timestamp + span / 1ms * (is_video() ? 90 : 48)), place.position};
+  /// A sender's `renumbering` as this stream has it. For video it is rounded down to whole frames, so that pictures
+  /// stay on show time's grid (ST 2110-10).
+  Duration in_whole_frames(Duration renumbering) const {
+    return is_video() && renumbering != 0ns ? length_of(-packets_in(-renumbering)) : renumbering;
   }
 
-  /// The packets of the fewest frames that last for `span`, a whole number of milliseconds. Audio fits exactly.
+  /// So each frame is captured and sent this much before its stamp in the sender's count.
+  Duration head_start(Duration renumbering) const { return renumbering - in_whole_frames(renumbering); }
+
+  /// `packet` is in the sender's count, and the timestamp is show time.
+  Place place_of(PacketNumber packet, Duration renumbering = {}) const;
+
+  /// The packets of the fewest frames that last for `span`. Audio fits a whole number of milliseconds exactly.
   std::int64_t packets_in(Duration span) const;
 
   /// By how much those frames last longer than `span`.
-  Duration excess_over(Duration span) const;
+  Duration excess_over(Duration span) const { return length_of(packets_in(span)) - span; }
 
-  /// The packet at `place` that lies nearest to `near`. Nothing if no packet of this stream has that place.
-  std::optional<PacketNumber> packet_at(Place place, ShowTime near) const {
-    if (is_video()) return picture_packet_at(place, near);
-    const std::int64_t sample = extend(place.timestamp, sample_at(near).n);
+  /// The packet at `place` that lies nearest to `near`, both in the sender's count. Nothing if no packet of this stream
+  /// has that place.
+  std::optional<PacketNumber> packet_at(Place place, ShowTime near, Duration renumbering = {}) const {
+    if (is_video()) return picture_packet_at(place, near, renumbering);
+    const auto timestamp = static_cast<std::uint32_t>(place.timestamp - renumbering / 1ms * 48);
+    const std::int64_t sample = extend(timestamp, sample_at(near).n);
     if (sample % samples_per_packet_ != 0) return std::nullopt;
     return sample / samples_per_packet_;
   }
@@ -78,10 +85,11 @@ class Cadence {
   SampleTime nearest_stamp(std::uint32_t timestamp, ShowTime near) const;
 
  private:
+  Duration length_of(std::int64_t packets) const;
   SampleTime frame_stamp(std::int64_t frame) const;
   std::int64_t frame_start(std::int64_t frame, std::int64_t ticks_per_second) const;
   std::int64_t first_frame_from(std::int64_t tick, std::int64_t ticks_per_second) const;
-  std::optional<PacketNumber> picture_packet_at(Place place, ShowTime near) const;
+  std::optional<PacketNumber> picture_packet_at(Place place, ShowTime near, Duration renumbering) const;
 
   std::int64_t samples_per_packet_ = 0;  ///< zero for video
   std::int64_t packets_per_frame_ = 1;

@@ -83,6 +83,12 @@ bool MergedStream::offer_while_astray(const Copy& copy, ShowTime now) {
   if (!copy.shares_time) alignment_.note_doubt(now);
   const bool playable = copy.margin > 0ns && !copy.is_stray(now);
   const Alignment::Move move = alignment_.decide(playable, copy.clock_error, now);
+  // A picture that moves by less than a frame needs no pause. If it now comes later, it cannot wait either.
+  if (sounding && playable && copy.packet == kept.packet && cadence_.is_video() &&
+      (move != Alignment::Move::stay || copy.shift > kept.shift)) {
+    alignment_.restart(copy.shift, now);
+    return merge_in(copy, now);
+  }
   if (move == Alignment::Move::leave) return false;
   if (sounding && is_handing_over(kept.stamp, now)) return merge_in(kept, now);
   // A packet that one leg has yet to bring would be lost to the move.

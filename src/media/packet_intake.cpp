@@ -94,10 +94,11 @@ Verdict PacketIntake::on_datagram(Leg leg, const wire::Datagram& datagram, Local
   }
   const Cadence& cadence = subscription.packetiser.cadence();
   const Renumbering own = clock_.renumbering();
-  const Duration shift = opened->renumbering.total - own.total;
+  const Duration senders = cadence.in_whole_frames(opened->renumbering.total);
+  const Duration shift = senders - own.total;
   const ShowTime at_sender = clock_.now() - subscription.merged.shift_in_use(clock_.now()).value_or(shift);
   if (at_sender < ShowTime{} || at_sender > kLastCount) return Verdict::malformed;
-  const auto packet = cadence.packet_at(cadence.moved(opened->place, -opened->renumbering.total), at_sender);
+  const auto packet = cadence.packet_at(opened->place, at_sender, opened->renumbering.total);
   if (!packet) return Verdict::malformed;
   // A packet that is too far off to be played may be from another time, and so have been given the wrong number.
   if (rules_.tag_keys.count > 0 && subscription.tags.is_replayed_at(cadence.stamp(*packet)) &&
@@ -109,7 +110,7 @@ Verdict PacketIntake::on_datagram(Leg leg, const wire::Datagram& datagram, Local
     const ShowTime stamp = time_of(cadence.stamp(*packet));
     // A packet from another time may have been given the wrong number.
     if (abs(stamp - at_sender) < 1s)
-      senders_latency = hear_latency(opened->extension, sequence_offset, stamp + opened->renumbering.total);
+      senders_latency = hear_latency(opened->extension, sequence_offset, stamp + senders);
   }
   if (subscription.patched_from || subscription.lanes)
     fence_.before_playing(subscription,
@@ -129,7 +130,7 @@ Verdict PacketIntake::on_datagram(Leg leg, const wire::Datagram& datagram, Local
   if (subscription.settled_shift != shift && !opened->renumbering.age && !own.age && copy.margin > 0ns &&
       !copy.is_stray(clock_.now())) [[unlikely]]
     subscription.settled_shift = shift;
-  copy.unsettled = is_unsettled(opened->renumbering, own, subscription.settled_shift);
+  copy.unsettled = is_unsettled(opened->renumbering, own, subscription.settled_shift.value_or(shift) != shift);
   if (copy.unsettled) [[unlikely]] {
     copy.just_parted = subscription.settled_shift && has_just_parted(opened->renumbering, own);
     if (copy.just_parted) copy.parted_for = own.age ? *own.age : *opened->renumbering.age;

@@ -62,7 +62,7 @@ std::size_t Packetiser::largest_packet() const {
 Packetiser::Blank Packetiser::begin(PacketNumber packet, MutableBytes buffer, const Renumbering& renumbering,
                                     const SenderInfo& info) const {
   CORVANE_ASSERT(buffer.size() >= wire::kRtpHeaderSize + audio_bytes_);
-  const Place place = cadence_.moved(cadence_.place_of(packet), renumbering.total);
+  const Place place = cadence_.place_of(packet, renumbering.total);
   const PacketNumber sequence = packet + info.sequence_offset;
   MutableBytes payload = wire::write_rtp({.marker = raster_ ? place.position == raster_->packets() - 1 : info.is_first,
                                           .payload_type = raster_ ? kVideoPayloadType : kAudioPayloadType,

@@ -46,13 +46,12 @@ constexpr std::uint32_t told_bits(std::uint16_t sequence) { return 0xfu << first
 
 /// Whether one end has just been renumbered and the other has not. Outputs on other devices may then still be sounding
 /// the stream in its old place, so an output that began in the new place would echo them.
-/// The same holds if both have been, but by different amounts. `old_shift` is from before either was, if that is known.
-inline bool is_unsettled(const Renumbering& sender, const Renumbering& receiver, std::optional<Duration> old_shift) {
+/// The same holds if both have been, but by different amounts, so that the right shift `has_moved`.
+inline bool is_unsettled(const Renumbering& sender, const Renumbering& receiver, bool has_moved) {
   if ((!sender.age || sender.was_at_start) && !receiver.age) return false;
   if (!sender.age && receiver.was_at_start) return false;
   const Duration one = sender.age.value_or(Duration::max());
   const Duration other = receiver.age.value_or(Duration::max());
-  const bool has_moved = old_shift && *old_shift != sender.total - receiver.total;
   return std::min(one, other) < kOldPlaceLeft && (abs(one - other) > kAgreement || has_moved);
 }
 

@@ -71,6 +71,10 @@ class Sender {
     written_until_ = written_until;
   }
 
+  /// For a sender that is given a time which is ahead by Cadence::head_start(). Displays allow for that only after a
+  /// while, so the backlog that a renumbering makes is not skipped.
+  void allow_for(Duration head_start) { allowance_ = head_start; }
+
   /// Takes all that has been set in `described`, and keeps its own progress. Safe in real time.
   void follow(const Sender& described) {
     const bool is_first = info_.is_first;
@@ -203,10 +207,10 @@ class Sender {
   /// or if all that it has written is too late for the quickest receivers anyway.
   Duration latency_for(PacketNumber from, ShowTime now) const {
     if (!written_until_) [[likely]]
-      return latency_;
+      return latency_ + allowance_;
     const ShowTime written = time_of(*written_until_);
     const bool is_one_buffer = written - packetiser_.cadence().send_time(from) < kLongestBuffer;
-    return written + latency_ <= now || (written <= now && is_one_buffer) ? latencies_.longest : latency_;
+    return written + latency_ <= now || (written <= now && is_one_buffer) ? latencies_.longest : latency_ + allowance_;
   }
 
   void begin_burst(ShowTime now) {
@@ -266,6 +270,7 @@ class Sender {
   Packetiser packetiser_;
   Duration latency_;        ///< that a backlog must meet, to be sent ahead of newer packets
   LatencyRange latencies_;  ///< of all receivers
+  Duration allowance_{};
   SenderInfo info_;
   std::optional<SampleTime> written_until_;
   bool has_only_a_file_ = false;

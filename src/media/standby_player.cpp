@@ -63,10 +63,10 @@ std::optional<StandbyPlayer::Packet> StandbyPlayer::open(const Subscription& sub
   const auto opened = subscription.packetiser.open(datagram.payload);
   if (!opened || (opened->ssrc ^ plan_.get().plant_id) != subscription.packetiser.ssrc()) return std::nullopt;
   const Renumbering own = clock_.renumbering();
-  const Duration shift = opened->renumbering.total - own.total;
-  if (shift != lanes.shift.get() || is_unsettled(opened->renumbering, own, shift)) return std::nullopt;
   const Cadence& cadence = subscription.packetiser.cadence();
-  const auto sent = cadence.packet_at(cadence.moved(opened->place, -opened->renumbering.total), clock_.now() - shift);
+  const Duration shift = cadence.in_whole_frames(opened->renumbering.total) - own.total;
+  if (shift != lanes.shift.get() || is_unsettled(opened->renumbering, own, false)) return std::nullopt;
+  const auto sent = cadence.packet_at(opened->place, clock_.now() - shift, opened->renumbering.total);
   // The first lane decides about a packet that has come before it can have been captured.
   if (!sent || time_of(cadence.stamp(*sent)) + shift > clock_.now() + 500us) return std::nullopt;
   return Packet{datagram.payload, opened->content, *sent, *sent + cadence.packets_in(shift), shift, arrived};

@@ -65,14 +65,20 @@ ProgramInput::Written ProgramInput::write_audio(media::SampleTime from, std::spa
   return Written::done;
 }
 
-ProgramInput::Written ProgramInput::write_picture(media::SampleTime stamp, Bytes pixels, media::SampleTime now) {
+ProgramInput::Written ProgramInput::write_picture(media::SampleTime captured, Bytes pixels, media::SampleTime now,
+                                                  SampleMap map) {
   if (!pictures_) return Written::invalid;
   const auto& format = std::get<media::VideoFormat>(source_.stream.format);
   const media::Cadence cadence(format);
+  const Duration renumbering = map.renumbering / 48 * 1ms;
+  const media::PacketNumber in_show_time = cadence.first_from(captured);
+  const media::PacketNumber first = std::max<media::PacketNumber>(in_show_time + cadence.packets_in(-renumbering), 0);
+  const media::SampleTime stamp = cadence.stamp(first);
   const std::int64_t most_ahead = kPicturesAhead * cadence.playout_offset({}) + 1;
+  now = now + media::samples_in(cadence.head_start(renumbering));
   if (const Written refusal = begin({stamp, stamp + 1}, most_ahead, now); refusal != Written::done) return refusal;
-  const auto picture = PictureRing::picture_of(format, cadence.first_from(stamp), stamp);
-  if (!picture || picture->captured != stamp || picture->bytes() != pixels.size()) return Written::invalid;
+  const auto picture = PictureRing::picture_of(format, first, stamp);
+  if (!picture || cadence.stamp(in_show_time) != captured || picture->bytes() != pixels.size()) return Written::invalid;
   for (int position = 0; position < cadence.packets_per_frame(); ++position) {
     const auto [offset, size] = PictureRing::offset_and_size(format, position);
     pictures_->put(*picture, position, pixels.subspan(offset, size));

@@ -25,7 +25,7 @@ class ProgramInput {
   /// `samples` are interleaved, in the top 24 bits. They begin at the show time `from`.
   Written write_audio(media::SampleTime from, std::span<const std::int32_t> samples, media::SampleTime now,
                       SampleMap map = {});
-  Written write_picture(media::SampleTime stamp, Bytes pixels, media::SampleTime now);
+  Written write_picture(media::SampleTime captured, Bytes pixels, media::SampleTime now, SampleMap map = {});
 
   Captured capture(media::PacketNumber packet, MutableBytes content);
 

@@ -130,9 +130,12 @@ LocalTime MediaEngine::run() {
 ShowTime MediaEngine::send_due(Running& running, ShowTime now) {
   media::Sender& sender = running.sending.sender;
   if (!converters_.has_source(sender.stream())) return now + kSourceWait;
-  const Duration delay = first_try(converters_.capture_delay(sender.stream()));
+  const Duration capture_delay = first_try(converters_.capture_delay(sender.stream()));
+  const Duration head_start = sender.packetiser().cadence().head_start(player_.clock().renumbering().total);
+  const Duration delay = capture_delay - head_start;
+  sender.allow_for(head_start);
   // Only a sound card or a program has a delay.
-  if (delay > 0ns)
+  if (capture_delay > 0ns)
     sender.note_source(converters_.missing_channels(sender.stream()), converters_.written_until(sender.stream()));
   const auto next_due = [&] {
     if (running.progress && !sender.info().is_first) {
@@ -142,7 +145,9 @@ ShowTime MediaEngine::send_due(Running& running, ShowTime now) {
     return sender.due(now - delay);
   };
   while (const auto packet = next_due()) {
-    if (sender.is_behind(now) && !sender.keeps_up(converters_.read_clock().value_or(now), delay)) continue;
+    if (sender.is_behind(now + head_start) &&
+        !sender.keeps_up(converters_.read_clock().value_or(now) + head_start, capture_delay))
+      continue;
     if (const auto first = sender.take_first_of_skip()) [[unlikely]]
       running.sending.send(*first, sender.tell(player_.clock().renumbering()), platform_);
     media::Meter* meter = meters_inputs_.get() ? running.meter.get() : nullptr;
@@ -151,7 +156,7 @@ ShowTime MediaEngine::send_due(Running& running, ShowTime now) {
     } else if (converters_.has_lost_capture()) {
       sender.leave_out();
     } else {
-      return delay > 0ns ? now + kCardBurst : sender.next_time();
+      return capture_delay > 0ns ? now + kCardBurst : sender.next_time() - head_start;
     }
     if (!sender.info().is_first) batch_.add(running.progress, *packet);
   }

@@ -48,17 +48,18 @@ LocalTime StandbyEngine::run() {
 void StandbyEngine::send_overdue(const Stream& stream, ShowTime now) {
   const media::Sender& sender = stream.sending.sender;
   const media::Cadence& cadence = sender.packetiser().cadence();
-  media::PacketNumber packet = stream.progress->next.get();
-  if (packet == 0 || cadence.send_time(packet) + kOverdue > now) return;
-  if (!platform_.converters().has_source(sender.stream())) return;
   media::Renumbering renumbering = player_.clock().renumbering();
+  const ShowTime overdue = now + cadence.head_start(renumbering.total) - kOverdue;
+  media::PacketNumber packet = stream.progress->next.get();
+  if (packet == 0 || cadence.send_time(packet) > overdue) return;
+  if (!platform_.converters().has_source(sender.stream())) return;
   renumbering.was_at_start = false;
   if (const media::PacketNumber in_time = sender.first_in_time(packet, now); in_time > packet) {
     if (const auto first = sender.goes_first(packet, in_time, now)) stream.sending.send(*first, renumbering, platform_);
     packet = in_time;
     stream.progress->skipped_until.raise_to(packet);
   }
-  const ShowTime until = std::min(now - kOverdue - platform_.converters().capture_delay(sender.stream()),
+  const ShowTime until = std::min(overdue - platform_.converters().capture_delay(sender.stream()),
                                   cadence.send_time(packet) + 2 * std::max<Duration>(interval(), 1ms));
   while (cadence.send_time(packet) <= until) {
     if (!stream.sending.send(packet, renumbering, platform_) && !platform_.converters().has_lost_capture()) return;

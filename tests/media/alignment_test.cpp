@@ -349,7 +349,7 @@ TEST(ARenumbering, ThatComesWithAReceiversFirstShowTimeKeepsNoOutputWaiting) {
     RenumberingTracker receiver;
     if (after > 0ms) receiver.set(0ms, kLatency, {});
     receiver.set(4ms, kLatency, LocalTime{} + after);
-    EXPECT_EQ(is_unsettled({}, receiver.at(LocalTime{} + 100ms), std::nullopt), after == 50ms);
+    EXPECT_EQ(is_unsettled({}, receiver.at(LocalTime{} + 100ms), false), after == 50ms);
   }
 }
 

@@ -164,12 +164,20 @@ TEST(Sender, ThatStallsOnceForLessThanItsLatencySkipsNothing) {
 
 TEST(Cadence, AClockFromBefore1970WaitsForTheFirstPicture) { EXPECT_EQ(Cadence(VideoFormat{}).first_from({-5000}), 0); }
 
-// Open: see tests/bugs/renumbered-camera-leaves-the-grid.
-TEST(ARenumberedCamera, DISABLED_StampsItsFramesOnTheGridOfShowTime) {
-  const Packetiser camera({.format = VideoFormat{64, 36, 50, 1}});
-  std::array<std::uint8_t, 1500> buffer{};
-  camera.begin(0, buffer, {.total = 7ms}, {});
-  EXPECT_EQ(load_be<std::uint32_t>(&buffer[4]) % (90'000 / 50), 0);
+TEST_P(EveryFormat, ARenumberedSenderStampsOnTheGridOfShowTimeAndSendsAtThatTime) {
+  const Packetiser sender({.format = GetParam()});
+  const Cadence& cadence = sender.cadence();
+  const PacketNumber packet = cadence.first_from(sample_at(kNoon));
+  for (const Duration total : std::initializer_list<Duration>{7ms, -7ms, 1001ms, -1001ms, 1h + 1ms, -24h * 365 - 3ms}) {
+    std::array<std::uint8_t, 1500> buffer{};
+    const Place place = sender.open(sender.begin(packet, buffer, {.total = total}).packet).value().place;
+    const std::optional<PacketNumber> in_show_time = cadence.packet_at(place, kNoon + total);
+    ASSERT_TRUE(in_show_time) << "off the grid by " << total.count();
+    const ShowTime sent = cadence.send_time(packet) - cadence.head_start(total) + total;
+    EXPECT_LE(abs(sent - cadence.send_time(*in_show_time)), 1ns);
+    EXPECT_EQ(cadence.packet_at(place, kNoon, total), packet);
+    EXPECT_EQ(cadence.packets_in(cadence.in_whole_frames(total)), *in_show_time - packet);
+  }
 }
 
 }  // namespace
