@@ -56,7 +56,7 @@ The two long cases hold every promise. On seeds 11 to 13, `echo_s` was 0.61 to 0
 
 ## What is left
 
-- After a renumbering, a camera's frames are off the epoch's grid until it restarts, and a display that was showing them jumps.
+- After a renumbering, a camera's frames were off the epoch's grid until it restarted. That is [mended](bugs/bug-delay-reqs-and-the-cameras-grid.md).
 - An output that begins between a repair and the clocks' meeting, on a sender that is up to 3 ms behind, cannot tell that from a delay. It plays early for that moment, and then pauses.
 - `align` was judged more narrowly than it is promised. That is [mended](neighbours-in-line.md).
 - The outside checker reads the sample clock, but has no rules of its own yet for a route between two times.

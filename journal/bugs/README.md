@@ -272,7 +272,7 @@ The [known issues](../../docs/known-issues.md) are those that are open, and [the
 | [bug-declaration-lapses-before-the-first-device](bug-declaration-lapses-before-the-first-device.md) | A `declare-off` lapsed while no device was on |
 | [bug-delay-acts-on-a-later-route](bug-delay-acts-on-a-later-route.md) | A delay was given to the route that a later apply put on its output |
 | [bug-delay-hides-under-kernel-stamps](bug-delay-hides-under-kernel-stamps.md) | A delay one way hid in what a quick kernel left of its allowance |
-| [bug-delay-reqs-and-the-cameras-grid](bug-delay-reqs-and-the-cameras-grid.md) | Delay_Reqs come too fast, and a renumbered camera leaves the grid (open) |
+| [bug-delay-reqs-and-the-cameras-grid](bug-delay-reqs-and-the-cameras-grid.md) | Delay_Reqs come too fast, and a renumbered camera leaves the grid |
 | [bug-delay-turns-after-a-ramp](bug-delay-turns-after-a-ramp.md) | A delay that turns after a ramp gives a false lock |
 | [bug-deploy-again-destroys-a-changed-key](bug-deploy-again-destroys-a-changed-key.md) | Deploying again overwrote the only copy of the keys in use |
 | [bug-deploy-guesses-at-former-names](bug-deploy-guesses-at-former-names.md) | With no list of former names, `deploy` could give a rack another's box |
