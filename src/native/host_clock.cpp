@@ -23,6 +23,9 @@ constexpr Duration kRateSpan = 50ms;
 /// Until the rate is known, a card's stamp that is older than this could be out by more than its noise.
 constexpr Duration kFreshStamp = 500us;
 
+/// A card's stamp that seems older may be from another clock.
+constexpr Duration kOldestStamp = 2s;
+
 /// Of a card's own stamps, and of reading its clock across the bus.
 constexpr Duration kCardNoise = 50ns;
 
@@ -55,17 +58,17 @@ Result<StampClock> StampClock::of_card(const std::string& path, ClockCalls& call
         path);
   }
   if (!clock.device_) return refused("open " + path);
-  clock.tightest_ = Duration::max();
+  clock.window_ = kOldestStamp;
   for (int attempt = 0; attempt < kTries; ++attempt) {
-    clock.compare();
-    if (!clock.latest_) return refused("read the time of " + path);
-    clock.tightest_ = std::min(clock.tightest_, clock.latest_->window);
+    const std::optional<Duration> window = clock.compare();
+    if (!window) return refused("read the time of " + path);
+    clock.window_ = std::min(clock.window_, *window);
   }
   return clock;
 }
 
 // The card latches its time at the same point of every window, and nothing says which.
-timing::StampQuality StampClock::quality() const { return {.noise = kCardNoise, .bias = tightest_ / 2}; }
+timing::StampQuality StampClock::quality() const { return {.noise = kCardNoise, .bias = window_ / 2}; }
 
 std::optional<StampClock::Comparison> StampClock::read_both() const {
   if (!is_card()) return read_between(CLOCK_REALTIME);
@@ -140,28 +143,39 @@ void StampClock::compare_system() {
 }
 
 // Nothing says when a card's clock is stepped, so that is told from how far it has parted from the crystal.
-void StampClock::compare_card() {
-  const std::optional<Comparison> before = std::exchange(latest_, read_both());
-  if (!latest_) return;
+std::optional<Duration> StampClock::compare_card() {
+  const std::optional<Comparison> read = read_both();
+  is_last_reading_too_wide_ = read && read->window > window_ + kWindowSlack;
+  if (is_last_reading_too_wide_) return read->window;
+  const std::optional<Comparison> before = std::exchange(latest_, read);
+  if (!read) return std::nullopt;
   if (before) {
-    const Duration elapsed = latest_->machine - before->machine;
-    const Duration gained = Duration{latest_->reading_ns - before->reading_ns} - elapsed;
-    const Duration least_step = abs(gained) - share_of(elapsed, kFastestSlew);
-    if (least_step <= kReadingNoise) return;
-    note_step(gained > 0ns ? least_step : -kDoubt, latest_->machine);
+    const Duration elapsed = read->machine - before->machine;
+    const Duration gained = Duration{read->reading_ns - before->reading_ns} - elapsed;
+    const Duration least_step = abs(gained) - share_of(elapsed, kFastestSlew) - (read->window + before->window) / 2;
+    if (least_step <= kReadingNoise) return read->window;
+    note_step(gained > 0ns ? least_step : -kDoubt, read->machine);
   }
   earlier_ = next_earlier_ = std::nullopt;
+  return read->window;
 }
 
-void StampClock::compare() {
-  is_card() ? compare_card() : compare_system();
+std::optional<Duration> StampClock::compare() {
+  if (!is_card()) compare_system();
+  const std::optional<Duration> window = is_card() ? compare_card() : Duration{};
   if (latest_ && (!next_earlier_ || latest_->machine - next_earlier_->machine >= kRateSpan)) {
     earlier_ = std::exchange(next_earlier_, latest_);
   }
+  return window;
+}
+
+bool StampClock::could_have_made(const timespec& stamp) const {
+  return ns_of(stamp) != 0 && latest_ && abs(Duration{latest_->reading_ns - ns_of(stamp)}) < kOldestStamp;
 }
 
 std::optional<TrueTime> StampClock::translate(const timespec& stamp) const {
   if (!latest_ || latest_->machine < doubted_until_ || ns_of(stamp) == 0) return {};
+  if (is_card() && (is_last_reading_too_wide_ || !could_have_made(stamp))) return {};
   const Duration age{latest_->reading_ns - ns_of(stamp)};
   if (age < 0ns || latest_->machine - age < sound_from_ || (!earlier_ && is_card() && age > kFreshStamp)) return {};
   if (!earlier_ || latest_->reading_ns <= earlier_->reading_ns) return latest_->machine - age;

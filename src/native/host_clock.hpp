@@ -45,6 +45,10 @@ class StampClock {
   /// Of a card's stamps, once translated.
   timing::StampQuality quality() const;
 
+  /// At first, the tightest window of a few readings. A reading that is wider by over kWindowSlack translates no stamp.
+  void declare_window(Duration window) { window_ = window; }
+  static constexpr Duration kWindowSlack = 100ns;
+
   struct Comparison {
     TrueTime machine;
     std::int64_t reading_ns = 0;
@@ -55,7 +59,11 @@ class StampClock {
   std::optional<Comparison> read_both() const;
 
   /// Reads it against the crystal. To be called after collecting stamps, and before translating them.
-  void compare();
+  /// Returns the window of a card's reading, or nothing when the card has gone.
+  std::optional<Duration> compare();
+
+  /// False for a card's stamp that is missing, or so far from the last reading that it may be another clock's.
+  bool could_have_made(const timespec& stamp) const;
 
   /// Nothing when the stamp may date from before the clock was stepped, or is too old to be trusted.
   std::optional<TrueTime> translate(const timespec& stamp) const;
@@ -65,12 +73,13 @@ class StampClock {
   std::optional<Comparison> read_in_driver() const;
   std::optional<Duration> read_steps() const;
   void compare_system();
-  void compare_card();
+  std::optional<Duration> compare_card();
   void note_step(Duration step, TrueTime found_at);
 
   ClockCalls* calls_;
   Descriptor device_;
-  Duration tightest_{};  ///< of a card's windows, when it was opened
+  Duration window_{};  ///< of a card's readings
+  bool is_last_reading_too_wide_ = false;
   std::optional<Comparison> latest_;
   std::optional<Comparison> earlier_;  ///< long enough before the latest to give the clock's rate
   std::optional<Comparison> next_earlier_;

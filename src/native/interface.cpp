@@ -1,8 +1,6 @@
 #include "native/interface.hpp"
 
 #include <arpa/inet.h>
-#include <linux/ethtool.h>
-#include <linux/net_tstamp.h>
 #include <linux/sockios.h>
 #include <net/if.h>
 #include <sys/ioctl.h>
@@ -66,30 +64,6 @@ std::uint64_t Interface::hardware_address() const {
   ifreq request = request_for(name_);
   if (ioctl(control_.number(), SIOCGIFHWADDR, &request) != 0) return 0;
   return load_be<std::uint64_t, 6>(reinterpret_cast<const std::uint8_t*>(request.ifr_hwaddr.sa_data));
-}
-
-bool Interface::is_virtual_cable() const {
-  ethtool_drvinfo about{.cmd = ETHTOOL_GDRVINFO};
-  ifreq request = request_for(name_, &about);
-  return ioctl(control_.number(), SIOCETHTOOL, &request) == 0 && std::string_view(about.driver) == "veth";
-}
-
-Result<std::optional<int>> Interface::enable_hardware_stamps() const {
-  constexpr unsigned kNeeded = SOF_TIMESTAMPING_TX_HARDWARE | SOF_TIMESTAMPING_RX_HARDWARE;
-  ethtool_ts_info abilities{.cmd = ETHTOOL_GET_TS_INFO};
-  ifreq request = request_for(name_, &abilities);
-  if (ioctl(control_.number(), SIOCETHTOOL, &request) != 0) return {};
-  if ((abilities.so_timestamping & kNeeded) != kNeeded || abilities.phc_index < 0) return {};
-
-  for (const int filter : {HWTSTAMP_FILTER_PTP_V2_EVENT, HWTSTAMP_FILTER_PTP_V2_L4_EVENT, HWTSTAMP_FILTER_ALL}) {
-    hwtstamp_config wanted{.tx_type = HWTSTAMP_TX_ON, .rx_filter = filter};
-    request = request_for(name_, &wanted);
-    if (ioctl(control_.number(), SIOCSHWTSTAMP, &request) == 0) return abilities.phc_index;
-  }
-  if (errno != EPERM) return refused("turn on the card's stamps");
-  return fail(
-      "turning on the card's stamps needs a privilege; grant it with: setcap "
-      "cap_net_bind_service,cap_net_admin,cap_net_raw+ep corvane");
 }
 
 }  // namespace corvane::native

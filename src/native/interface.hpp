@@ -43,12 +43,6 @@ class Interface {
   /// The MAC address. Zero if there is none.
   std::uint64_t hardware_address() const;
 
-  /// Turns on the card's stamping of PTP, and returns the number of its clock. Empty if it has none.
-  Result<std::optional<int>> enable_hardware_stamps() const;
-
-  /// True of one end of a veth pair, where no card and no interrupt lies between the wire and the kernel's stamp.
-  bool is_virtual_cable() const;
-
  private:
   Interface(std::string name, wire::Ipv4 address, Descriptor control)
       : name_(std::move(name)), address_(address), control_(std::move(control)) {}

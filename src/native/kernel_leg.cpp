@@ -14,8 +14,6 @@ namespace {
 /// The only port whose stamps must be exact (IEEE 1588 annex C).
 constexpr std::uint16_t kPtpEventPort = 319;
 
-constexpr Duration kKernelNoise = 10us;
-
 /// PTP and the controllers' beacons are often silent for longer than a stream may be.
 constexpr std::uint32_t kSilencesOfSlowGroups = 8;
 
@@ -42,6 +40,7 @@ KernelLeg::KernelLeg(Leg leg, Interface interface)
     : leg_(leg),
       interface_(std::move(interface)),
       index_(interface_.state().index),
+      stamper_(interface_.name(), std::bind_front(ask_for_card, interface_.name()), machine_now()),
       memberships_(interface_.name()),
       counters_{.port = port_of(leg)} {
   reopen();
@@ -183,7 +182,9 @@ void KernelLeg::send(const wire::Datagram& datagram, platform::StampTag tag) {
     ++counters_.no_carrier;
     return;
   }
-  if (!socket->send(datagram, tag != platform::kNoStamp)) {
+  const Stamper stamper =
+      tag == platform::kNoStamp ? Stamper::none : stamper_.prepare_departure(datagram.payload, machine_now());
+  if (!socket->send(datagram, stamper)) {
     ++(errno == EAGAIN || errno == ENOBUFS ? counters_.overflowed : counters_.no_carrier);
     return;
   }
@@ -238,7 +239,7 @@ const SharedSocket& KernelLeg::socket_for(SocketName name) {
 SharedSocket KernelLeg::open_socket(SocketName name) {
   SharedSocket socket;
   if (index_ == 0) return socket;
-  note(UdpSocket::open(index_, {name.second, name.first}, stamper()).map([&](UdpSocket opened) {
+  note(UdpSocket::open(index_, {name.second, name.first}).map([&](UdpSocket opened) {
     socket = std::make_shared<UdpSocket>(std::move(opened));
   }));
   return socket;
@@ -249,14 +250,16 @@ void KernelLeg::note(const Result<>& outcome) {
 }
 
 bool KernelLeg::check_link() {
-  system_clock_.compare();  // so that two steps of that clock do not pass for one
   hear_lanes();
   const LinkState state = interface_.state();
   const bool replaced = std::exchange(index_, state.index) != state.index;
   if (replaced) reopen();
+  if (replaced) stamper_.note_new_interface();
   const bool up = state.carrier && interface_.address() != wire::Ipv4{};
   const bool changed = std::exchange(counters_.carrier, up) != up || replaced;
   are_lanes_stale_ |= changed;
+  if (changed && up) stamper_.note_link_up();
+  stamper_.review(machine_now());
   // A switch forgets a port's groups with its carrier, and Linux says nothing when the carrier returns.
   if (changed && up) {
     joins_.count_silences([&](wire::Endpoint group, wire::Ipv4 source, std::uint32_t /*silences*/) {
@@ -302,25 +305,7 @@ void KernelLeg::report_through_silent_cut() {
   reporter_.send();
 }
 
-void KernelLeg::open_card_clock() {
-  card_clock_.reset();
-  if (index_ == 0) return;
-  const Result<> opened = interface_.enable_hardware_stamps().and_then([&](std::optional<int> number) -> Result<> {
-    if (!number) return {};
-    return StampClock::of_card(fmt::format("/dev/ptp{}", *number)).map([&](StampClock card) {
-      card_clock_ = std::move(card);
-    });
-  });
-  if (!opened)
-    spdlog::warn("{} falls back on the kernel's stamps, and cannot lock: {}", interface_.name(),
-                 opened.error().message);
-  stamp_quality_ = card_clock_
-                       ? card_clock_->quality()
-                       : timing::StampQuality{.noise = kKernelNoise, .far_from_wire = !interface_.is_virtual_cable()};
-}
-
 void KernelLeg::reopen() {
-  open_card_clock();
   for (const auto& [name, old] : std::exchange(sockets_, {})) socket_for(name);
   for (Lane& lane : lanes_) {
     lane.receivers.clear();
@@ -343,19 +328,9 @@ void KernelLeg::collect(const pollfd& ready, Inbox& inbox, Turn& turn) {
 
   const bool departures = (ready.revents & POLLERR) != 0;
   const std::span<const Stamped> batch = departures ? found->second->departures(inbox) : found->second->arrivals(inbox);
-  compare_clocks(found->first.first);
+  stamper_.compare_clocks(found->first.first == kPtpEventPort);
   turn.begin();
   for (const Stamped& stamped : batch) departures ? take_departure(stamped, turn) : take_arrival(stamped, turn);
-}
-
-// Reading a card's clock crosses the bus, which is too slow to do for media.
-void KernelLeg::compare_clocks(std::uint16_t udp_port) {
-  system_clock_.compare();
-  if (card_clock_ && udp_port == kPtpEventPort) card_clock_->compare();
-}
-
-std::optional<TrueTime> KernelLeg::event_time(const Stamped& stamped) const {
-  return card_clock_ ? card_clock_->translate(stamped.by_card) : system_clock_.translate(stamped.by_kernel);
 }
 
 void KernelLeg::take_arrival(const Stamped& stamped, Turn& turn) {
@@ -368,9 +343,11 @@ void KernelLeg::take_arrival(const Stamped& stamped, Turn& turn) {
   if (stamped.truncated || !wanted) {
     ++(stamped.truncated ? counters_.malformed : counters_.unwanted);
   } else if (udp_port != kPtpEventPort) {
-    turn.arrived(leg_, datagram, system_clock_.translate(stamped.by_kernel).value_or(TrueTime::never()));
-  } else if (const std::optional<TrueTime> at = event_time(stamped)) {
-    turn.arrived(leg_, datagram, *at);
+    turn.arrived(leg_, datagram, stamper_.kernel_time(stamped).value_or(TrueTime::never()));
+  } else {
+    const bool is_looped_back = datagram.source.address == interface_.address();  // so no card has seen it
+    const auto at = is_looped_back ? stamper_.event_time(stamped) : stamper_.time_arrival(stamped, machine_now());
+    if (at) turn.arrived(leg_, datagram, *at);
   }
 }
 
@@ -379,7 +356,7 @@ void KernelLeg::take_departure(const Stamped& stamped, Turn& turn) {
     const Bytes sent = stamped.datagram.payload;
     return std::search(sent.begin(), sent.end(), each.opening.begin(), each.opening.end()) != sent.end();
   });
-  const std::optional<TrueTime> at = event_time(stamped);
+  const std::optional<TrueTime> at = stamper_.time_departure(stamped, machine_now());
   if (awaited != awaited_.rend() && at) turn.departed(leg_, awaited->tag, *at);
 }
 

@@ -1,4 +1,4 @@
-// One leg of a native node: its interface, its sockets, its memberships and its stamps.
+// One leg of a native node: its interface, its sockets and its memberships.
 #pragma once
 
 #include <poll.h>
@@ -10,8 +10,8 @@
 #include <set>
 
 #include "evidence/records.hpp"
-#include "native/host_clock.hpp"
 #include "native/igmp_reporter.hpp"
+#include "native/leg_stamper.hpp"
 #include "native/media_leg.hpp"
 #include "native/memberships.hpp"
 #include "native/wake_event.hpp"
@@ -97,8 +97,7 @@ class KernelLeg {
   void collect(const pollfd& ready, Inbox& inbox, Turn& turn);
 
   const Interface& interface() const { return interface_; }
-  Stamper stamper() const { return card_clock_ ? Stamper::card : Stamper::kernel; }
-  const timing::StampQuality& stamp_quality() const { return stamp_quality_; }
+  const LegStamper& stamper() const { return stamper_; }
   evidence::PortCounters& counters() { return counters_; }
   evidence::PortCounters all_counters() const;  ///< with the lanes'
 
@@ -133,11 +132,8 @@ class KernelLeg {
   void hear_lanes();
   void look_at_outgoing(bool looks);
   void answer_query();
-  void open_card_clock();
   void reopen();
   void note(const Result<>& outcome);
-  void compare_clocks(std::uint16_t udp_port);
-  std::optional<TrueTime> event_time(const Stamped& stamped) const;
   void take_arrival(const Stamped& stamped, Turn& turn);
   void take_departure(const Stamped& stamped, Turn& turn);
 
@@ -154,9 +150,7 @@ class KernelLeg {
   std::shared_ptr<const FrameSocket> frames_;
   std::vector<std::uint32_t> local_groups_;
   std::shared_ptr<const StreamJoins> stream_joins_ = std::make_shared<StreamJoins>();
-  StampClock system_clock_;
-  std::optional<StampClock> card_clock_;
-  timing::StampQuality stamp_quality_;
+  LegStamper stamper_;
   std::map<SocketName, SharedSocket> sockets_;  ///< empty while there is no interface
   std::set<std::uint16_t> listening_;
   platform::Joins joins_;

@@ -333,7 +333,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
     for (const Leg leg : kLegs) {
       if (addresses_.address(leg) != address(leg)) legs_[leg].move_to(addresses_.address(leg));
       const bool changed = legs_[leg].check_link();
-      clock_.set_stamp_quality(leg, legs_[leg].stamp_quality());
+      clock_.set_stamp_quality(leg, legs_[leg].stamper().quality());
       if (changed) host_->on_carrier(leg, legs_[leg].counters().carrier);
       if (changed || counters_due) witness_.write(legs_[leg].all_counters());
       if (tick_due) legs_[leg].tick();
@@ -480,7 +480,7 @@ Result<> run_as(const assembly::Boot& boot, const OwnShow& own, const Options& o
     const wire::Ipv4 address = each.interface().address();
     spdlog::info("{} is {} on {}, stamped by the {}", name(leg),
                  address == wire::Ipv4{} ? "waiting for an address" : dotted(address), each.interface().name(),
-                 each.stamper() == Stamper::card ? "card" : "kernel");
+                 each.stamper().state() == StampState::card ? "card" : "kernel");
   }
   Result<std::unique_ptr<assembly::ControllerServices>> office = nullptr;
   if (show.nodes[node].role == show::Role::controller) office = options.open_services(show, node, {});

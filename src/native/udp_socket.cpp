@@ -47,14 +47,13 @@ std::span<const Stamped> Inbox::fill(int socket, std::uint16_t udp_port, int fla
   return std::span(batch_).first(count);
 }
 
-Result<UdpSocket> UdpSocket::open(int interface_index, wire::Endpoint local, Stamper stamper) {
+Result<UdpSocket> UdpSocket::open(int interface_index, wire::Endpoint local) {
   UdpSocket opened;
   opened.socket_ = Descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   opened.udp_port_ = local.port;
-  opened.stamper_ = stamper;
   const Descriptor& it = opened.socket_;
-  const int stamping = SOF_TIMESTAMPING_SOFTWARE | SOF_TIMESTAMPING_RX_SOFTWARE |
-                       (stamper == Stamper::card ? SOF_TIMESTAMPING_RAW_HARDWARE | SOF_TIMESTAMPING_RX_HARDWARE : 0);
+  const int stamping = SOF_TIMESTAMPING_SOFTWARE | SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_RAW_HARDWARE |
+                       SOF_TIMESTAMPING_RX_HARDWARE | SOF_TIMESTAMPING_OPT_TX_SWHW;
   // IP_FREEBIND, because an interface that is plugged in again gets its address only later.
   const bool set_up = it && set_option(it, SOL_SOCKET, SO_BINDTOIFINDEX, interface_index) &&
                       set_option(it, SOL_SOCKET, SO_REUSEADDR, 1) && set_option(it, IPPROTO_IP, IP_FREEBIND, 1) &&
@@ -70,16 +69,18 @@ Result<UdpSocket> UdpSocket::open(int interface_index, wire::Endpoint local, Sta
               local.port);
 }
 
-bool UdpSocket::send(const wire::Datagram& datagram, bool stamped) const {
+bool UdpSocket::send(const wire::Datagram& datagram, Stamper stamper) const {
   alignas(cmsghdr) std::array<char, 2 * kControlSpace> control{};
   write_control(control.data(), IPPROTO_IP, IP_TOS, datagram.dscp << 2);
   write_control(&control[kControlSpace], SOL_SOCKET, SO_TIMESTAMPING,
-                stamper_ == Stamper::card ? SOF_TIMESTAMPING_TX_HARDWARE : SOF_TIMESTAMPING_TX_SOFTWARE);
+                (stamper != Stamper::kernel ? SOF_TIMESTAMPING_TX_HARDWARE : 0) |
+                    (stamper != Stamper::card ? SOF_TIMESTAMPING_TX_SOFTWARE : 0));
 
   sockaddr_in destination = socket_address(datagram.destination);
   iovec span{const_cast<std::uint8_t*>(datagram.payload.data()), datagram.payload.size()};
-  const msghdr header{
-      &destination, sizeof destination, &span, 1, control.data(), stamped ? 2 * kControlSpace : kControlSpace};
+  const msghdr header{&destination,   sizeof destination,
+                      &span,          1,
+                      control.data(), stamper == Stamper::none ? kControlSpace : 2 * kControlSpace};
   return sendmsg(number(), &header, 0) >= 0;
 }
 

@@ -13,7 +13,8 @@
 
 namespace corvane::native {
 
-enum class Stamper : std::uint8_t { kernel, card };
+/// Who is asked to stamp a departure.
+enum class Stamper : std::uint8_t { none, kernel, card, both };
 
 /// A datagram that came in; or a whole frame that went out, given back with the time at which it left.
 struct Stamped {
@@ -56,19 +57,18 @@ class Inbox {
 class UdpSocket {
  public:
   /// Bound to the interface's address it sends, and hears unicast. Bound to none it hears every group joined there.
-  static Result<UdpSocket> open(int interface_index, wire::Endpoint local, Stamper stamper);
+  static Result<UdpSocket> open(int interface_index, wire::Endpoint local);
 
   int number() const { return socket_.number(); }
   std::uint16_t udp_port() const { return udp_port_; }
 
-  bool send(const wire::Datagram& datagram, bool stamped) const;
+  bool send(const wire::Datagram& datagram, Stamper stamper) const;
   std::span<const Stamped> arrivals(Inbox& inbox) const { return inbox.fill(number(), udp_port_, 0); }
   std::span<const Stamped> departures(Inbox& inbox) const { return inbox.fill(number(), udp_port_, MSG_ERRQUEUE); }
 
  private:
   Descriptor socket_;
   std::uint16_t udp_port_ = 0;
-  Stamper stamper_ = Stamper::kernel;
 };
 
 }  // namespace corvane::native

@@ -9,9 +9,7 @@ namespace {
 
 constexpr wire::Ipv4 kLoopback = wire::Ipv4::of(127, 0, 0, 1);
 
-SharedSocket any_free_port() {
-  return std::make_shared<UdpSocket>(UdpSocket::open(0, {kLoopback, 0}, Stamper::kernel).value());
-}
+SharedSocket any_free_port() { return std::make_shared<UdpSocket>(UdpSocket::open(0, {kLoopback, 0}).value()); }
 
 TEST(MediaLeg, SendsWhileItAndTheEngineDifferOnThePairingPort) {
   const SharedSocket listener = any_free_port();
