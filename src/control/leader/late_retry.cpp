@@ -27,35 +27,11 @@ bool is_later(const Receipt& other, const Mailbox::Entry& retry, const Mirrors& 
   return !is_earlier && other.version() > retry.first_tried;
 }
 
-void mark(const google::protobuf::RepeatedPtrField<proto::OutputRange>& ranges, std::vector<bool>& marked, bool value) {
-  for (const proto::OutputRange& range : ranges) {
-    for (std::size_t output = range.first(); output < marked.size() && output - range.first() < range.count(); ++output)
-      marked[output] = value;
-  }
-}
-
-void drop_settings_of(const Receipt& later, std::size_t outputs, proto::Op::Patch& patch) {
-  for (proto::Edit& edit : std::exchange(*patch.mutable_edits(), {})) {
-    if (edit.verb() != proto::Edit::SET || !has_set(later, static_cast<Setting>(edit.setting()))) {
-      *patch.add_edits() = edit;
-      continue;
-    }
-    std::vector<bool> left(outputs);
-    for (std::size_t output = edit.route().output(); output < outputs; ++output)
-      left[output] = output - edit.route().output() < edit.route().count();
-    mark(later.adjusted(), left, false);
-    for (const Span span : spans_of(left)) {
-      *edit.mutable_route() = make_route(span);
-      *patch.add_edits() = edit;
-    }
-  }
-}
-
 }  // namespace
 
-bool fit_behind_later_requests(Mailbox::Entry& retry, const Mirror& mirror, const Mirrors& mirrors) {
-  proto::Op& op = retry.op;
-  if (op.has_end() || op.has_withdraw()) return true;
+bool is_overtaken(const Mailbox::Entry& retry, const Mirror& mirror, const Mirrors& mirrors) {
+  const proto::Op& op = retry.op;
+  if (op.has_end() || op.has_withdraw()) return false;
   Table draft = mirror.table().draft();
   for (const auto& [number, entry] : mirror.mailbox().entries()) {
     if (&entry == &retry) break;
@@ -72,27 +48,28 @@ bool fit_behind_later_requests(Mailbox::Entry& retry, const Mirror& mirror, cons
         taken.emplace(it.version(), it);
     }
   }
+  const Outputs before = draft.outputs();
   foresee(draft, op);
-  std::vector<bool> patched(mirror.device().outputs);
-  if (const Receipt* own = draft.receipt(op.request(), op.digest())) mark(own->outputs(), patched, true);
-
+  const Outputs after = draft.outputs();
+  const Receipt* own = draft.receipt(op.request(), op.digest());
+  std::vector<bool> patched(before.size());
+  for (const proto::OutputRange& range : (own ? *own : Receipt::default_instance()).outputs()) {
+    for (std::size_t output = range.first(); output < patched.size() && output - range.first() < range.count();
+         ++output)
+      patched[output] = true;
+  }
   for (const auto& [version, other] : taken) {
     // A receipt does not name its scene, so the save or deletion of any counts.
     const bool is_of_a_scene =
         other.outputs().empty() && other.settings() == 0 && !other.has_at() && other.result() != Receipt::SUPERSEDED;
-    const bool clashes =
-        op.has_save() || op.has_erase()
-            ? is_of_a_scene || (op.has_save() && !op.save().has_routes() && !other.outputs().empty())
-            : lists_any(other, patched) || (is_of_a_scene && (op.has_recall() || op.patch().restores()));
-    if (!clashes && !(op.has_patch() && other.settings() != 0)) continue;
-    if (is_later(other, retry, mirrors)) {
-      if (clashes) return false;
-      drop_settings_of(other, patched.size(), *op.mutable_patch());
-    } else if (version <= retry.first_tried) {
-      break;
-    }
+    const bool clashes = (is_of_a_scene && (!op.has_patch() || op.patch().restores())) ||
+                         (op.has_save() && !op.save().has_routes() && !other.outputs().empty()) ||
+                         lists_any(other, patched) || has_changed_settings(other, before, after);
+    if (!clashes) continue;
+    if (is_later(other, retry, mirrors)) return true;
+    if (version <= retry.first_tried) break;
   }
-  return !op.has_patch() || !op.patch().edits().empty();
+  return false;
 }
 
 }  // namespace corvane::control

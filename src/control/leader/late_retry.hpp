@@ -5,8 +5,8 @@
 
 namespace corvane::control {
 
-/// `retry` is an entry of `mirror` that is about to be sent. It loses the settings that later requests have set there.
-/// False if it must not run at all: nothing is left of it, or a later request has changed its routes or any scene.
-bool fit_behind_later_requests(Mailbox::Entry& retry, const Mirror& mirror, const Mirrors& mirrors);
+/// `retry` is an entry of `mirror` that is about to be sent. True if it would undo a later request there, or would save
+/// or recall what a later request has changed.
+bool is_overtaken(const Mailbox::Entry& retry, const Mirror& mirror, const Mirrors& mirrors);
 
 }  // namespace corvane::control

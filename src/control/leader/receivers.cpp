@@ -361,7 +361,7 @@ void Receivers::clear_entries(Mirror& mirror, LocalTime now) {
       if (const auto time = entry.undated ? time_.show_time(*entry.undated) : std::nullopt)
         entry.op.set_accepted(media::sample_at(std::max(*time, ShowTime{})).n);
       if (!*room) end(entry.op, refusal_of(Refusal::overload, room->error().message));
-      if (entry.first_tried != 0 && !fit_behind_later_requests(entry, mirror, mirrors_))
+      if (entry.first_tried != 0 && is_overtaken(entry, mirror, mirrors_))
         end(entry.op, ending_of(proto::Receipt::SUPERSEDED, "a later request reached it first"));
       if (entry.op.has_show()) name_sources(entry.op, mirror, plant_);
     };
