@@ -85,7 +85,7 @@ paths:
           schema: { type: integer, minimum: 0, maximum: 60000 }
         - name: may_have_ended
           in: query
-          description: With a ticket. The request's id may have had its outcome already
+          description: With a ticket. The request's id may have had its outcome already, so it is 503 while a receiver or most keepers are unheard
           schema: { type: boolean }
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Patch" } } } }
       responses: &outcomes
@@ -952,7 +952,7 @@ components:
       required: [routes]
       properties:
         routes: &routes { type: array, items: { $ref: "#/components/schemas/Route" } }
-        unheard: &unheard { type: array, items: *text, description: "Receivers that may have more than the store lists, if there are any" }
+        unheard: &unheard { type: array, items: *text, description: "Receivers and keepers that this leader has not heard, and that may know of more than is listed" }
     Counters:
       type: [object, "null"]
       description: Only in the status. Packets, since the route began
@@ -974,6 +974,7 @@ components:
         name: *text
         receivers: { type: array, items: *text }
         routes: { type: array, items: { $ref: "#/components/schemas/SceneRoute" } }
+        unheard: *unheard
     Scenes:
       type: object
       required: [scenes]
@@ -1162,6 +1163,7 @@ components:
         age_ms: { type: integer, description: Of the survey that this comes from }
         muted_outputs: { type: integer }
         verdict: { enum: [unknown, protected, unprotected, failing] }
+        unheard: *unheard
         routes: { type: object, properties: { protected: *count, unprotected: *count, failing: *count, pending: *count } }
         grandmaster: { type: [string, "null"], description: A node's name; or the identity of another maker's clock }
         notes: { type: array, items: *text, description: Limits of the plant as it is built. They are no faults }

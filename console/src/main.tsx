@@ -70,7 +70,7 @@ function Console({ caller, onLeave }: { caller: Caller; onLeave: () => void }) {
   const content = useMemo(() => live && <Shown live={guestsViews.includes(view) ? live : forOperators(live)} subject={subject} />, [live, view, subject]);
   useEffect(() => void (error instanceof Refusal && error.status === 401 && onLeave()), [error]);
   const alarms = health?.alarms.filter((alarm) => !alarm.shelved).length ?? 0;
-  const stale = staleMs !== null || health?.verdict === "unknown";
+  const stale = staleMs !== null || (health?.verdict === "unknown" && !health.unheard.length);
   return (
     <>
       <header>

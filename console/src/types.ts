@@ -94,6 +94,7 @@ export interface Health {
   time_of_day_offset_s?: number;
   age_ms: number;
   verdict: Verdict;
+  unheard: string[];
   grandmaster: string | null;
   alarms: Alarm[];
   notes: string[];

@@ -32,6 +32,7 @@ class RecordingApi final : public control::ControllerApi {
   control::Ticket ticket() const override { return desk_.ticket(); }
   bool may_have_old_show() const override { return desk_.may_have_old_show(); }
   Backing show_backing() const override;
+  std::vector<std::string> unheard_keepers() const override { return desk_.unheard_keepers(); }
   std::vector<control::Stranger> strangers() const override { return desk_.strangers(); }
   std::vector<control::ListedDevice> devices() const override { return desk_.devices(); }
   control::SceneSnapshot scene_snapshot() const override { return desk_.scene_snapshot(); }

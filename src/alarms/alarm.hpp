@@ -88,8 +88,9 @@ struct Assessment {
   std::optional<NodeId> grandmaster;
   std::vector<Alarm> alarms;                                   ///< the worst first
   std::optional<timing::ClockIdentity> foreign_grandmaster{};  ///< leads, and is no node of the show
-  std::vector<NodeId> cannot_lock{};  ///< clocks that follow the leader as well as their stamps and switches allow
-  std::vector<std::string> notes{};   ///< limits of the plant as it is built, which are no faults
+  std::vector<NodeId> cannot_lock{};   ///< clocks that follow the leader as well as their stamps and switches allow
+  std::vector<std::string> notes{};    ///< limits of the plant as it is built, which are no faults
+  std::vector<std::string> unheard{};  ///< nodes that may know of routes which the controller lacks
 };
 
 constexpr std::string_view name(Severity severity) {

@@ -54,7 +54,7 @@ std::vector<Alarm> Board::post(std::vector<Alarm> findings, Duration now, std::v
     finding.key = key_of(finding);
     const auto [place, is_new] = entries_.try_emplace(finding.key);
     Entry& entry = place->second;
-    finding.raised = is_new ? now : entry.alarm.raised;
+    finding.raised = !is_new ? entry.alarm.raised : finding.raised == 0s ? now : finding.raised;
     entry.found = now;
     entry.alarm.gone.reset();
     if (entry.shown && finding.severity < entry.alarm.severity && now - entry.this_bad < kBetterMustLast) continue;

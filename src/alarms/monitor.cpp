@@ -16,6 +16,9 @@ constexpr Duration kAftermath = 2s + kSymptomLasts;
 /// How long after its first survey a controller may put off calling a show failing, for want of a cause to name.
 constexpr Duration kBenefitOfDoubt = 1500ms;
 
+/// By then each route has been measured, or its receiver counts as unseen.
+constexpr Duration kLongestMeasurement = 3500ms;
+
 RouteCensus census_of(std::span<const Trace> traces) {
   RouteCensus census;
   for (const Trace& trace : traces) {
@@ -74,6 +77,7 @@ std::vector<Change> Monitor::observe(const Survey& survey, Duration now) {
 
   std::vector<Change> changes;
   const bool ready = listening_since_ && now - *listening_since_ >= Hearsay::kSilent;
+  if (listening_since_ && !ready) tracer_.listen(survey);
   const Verdict verdict = ready ? assess(survey, Hearsay(survey, show_.nodes.size()), now, changes) : Verdict::unknown;
   if (!survey.leadership.leading)
     assessment_ = {.at = now, .verdict = assessment_.verdict, .alarms = board_.post({}, now, changes, true)};
@@ -105,6 +109,12 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
 
   std::vector<Alarm> findings = alarms_for(scene, merged_by_zone(show_, home_, hearsay, breaks));
   find_symptoms(scene, findings);
+  const Duration assessed_for = now - *listening_since_ - Hearsay::kSilent;
+  for (Alarm& finding : findings) {
+    // A break that could explain it has had its time to show, while the controller listened.
+    if (finding.cause == Cause::loss && assessed_for < kSymptomLasts / 3)
+      finding.raised = *listening_since_ + kSurveyInterval;
+  }
   find_clock_trouble(scene, findings);
   fold_reserve_into_zones(show_, findings);
   find_backup_trouble(show_, survey, findings);
@@ -120,6 +130,7 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
   const std::optional<Alarm> grave = worst == findings.end() ? std::nullopt : std::optional(*worst);
   assessment_.alarms = board_.post(std::move(findings), now, changes);
   assessment_.routes = census_of(traces_);
+  assessment_.unheard = control::names_of_unheard(survey.devices, survey.unheard_keepers);
   assessment_.grandmaster = scene.grandmaster;
   assessment_.foreign_grandmaster = scene.foreign_leader ? std::optional(leader) : std::nullopt;
   assessment_.cannot_lock = clocks_at_their_best(scene);
@@ -132,10 +143,13 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
                           : routes.unprotected > 0    ? Verdict::unprotected
                                                       : Verdict::protected_;
   // A plant that is only just powering up would otherwise begin every night with five seconds of red.
-  const bool waking = assessment_.verdict == Verdict::unknown && assessment_.alarms.empty() &&
-                      now - *listening_since_ < Hearsay::kSilent + kBenefitOfDoubt;
-  if (waking && present != Verdict::protected_) return Verdict::unknown;
+  const bool is_first = assessment_.verdict == Verdict::unknown;
+  if (is_first && assessment_.alarms.empty() && assessed_for < kBenefitOfDoubt && present != Verdict::protected_)
+    return Verdict::unknown;
   const Verdict verdict = steadied(present, now);
+  const bool is_measuring =
+      is_first && assessed_for < kLongestMeasurement && std::ranges::any_of(traces_, &Trace::is_unmeasured);
+  if (verdict == Verdict::protected_ && (is_measuring || !assessment_.unheard.empty())) return Verdict::unknown;
   if (verdict == Verdict::failing) name_recent_failure(now);
   // A clock or a lost receiver can fail the show while no route has a symptom. Its alarm then cannot wait to be sure.
   if (grave && last_failure_.routes == 0) {

@@ -23,11 +23,12 @@ struct Survey {
   std::vector<control::Notice> colleagues{};
   std::vector<control::Trouble> troubles{};
   control::KeyProgress keys{};
+  std::vector<std::string> unheard_keepers{};
   std::vector<FailedActivation> failed_activations{};  ///< of() leaves these to the NMOS node
 
   static Survey of(const control::ControllerApi& desk) {
     return {desk.leadership(), desk.show_time(), desk.devices(), desk.notices(std::nullopt),
-            desk.colleagues(), desk.troubles(),  desk.keys()};
+            desk.colleagues(), desk.troubles(),  desk.keys(),    desk.unheard_keepers()};
   }
 };
 

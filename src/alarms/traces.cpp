@@ -14,6 +14,11 @@ constexpr Duration kLongestHandshake = 3s;
 std::uint64_t due(const media::RouteStats& stats) { return stats.played + stats.gaps; }
 std::uint64_t missed(const media::RouteStats& stats, Leg leg) { return stats.legs[leg].lost + stats.legs[leg].late; }
 
+bool is_young(const media::RouteStats& stats, const media::Route& route) {
+  return static_cast<double>(due(stats)) / media::Cadence(route.selected().format).packets_per_second() <=
+         seconds(kSymptomLasts);
+}
+
 const media::RouteStats* stats_of(const control::ListedDevice& device, const media::Route& route) {
   if (!device.health) return nullptr;
   for (const media::RouteStats& stats : device.health->routes) {
@@ -61,7 +66,19 @@ void Tracer::follow_show() {
   for (auto& [route, memory] : memories_) memory.path = {};
 }
 
+void Tracer::listen(const Survey& survey) {
+  for (const control::ListedDevice& device : survey.devices) {
+    for (const control::ListedRoute* listed : routes_of(device)) {
+      const media::RouteStats* stats = stats_of(device, listed->route);
+      if (!stats || is_young(*stats, listed->route)) continue;
+      Memory& memory = memories_[{device.node, listed->route.output, listed->route.selected().id}];
+      if (!memory.stats) memory.stats = *stats;
+    }
+  }
+}
+
 std::vector<Trace> Tracer::trace(const Survey& survey, const Hearsay& hearsay, Duration now) {
+  using enum control::Standing;
   auto earlier = std::exchange(memories_, {});
   std::vector<Trace> traces;
   for (const control::ListedDevice& device : survey.devices) {
@@ -97,6 +114,9 @@ std::vector<Trace> Tracer::trace(const Survey& survey, const Hearsay& hearsay, D
       const bool is_deaf = !hearsay.is_silent(device.node) && !device.reachable.red && !device.reachable.blue;
       memory.deaf_since = is_deaf ? std::optional(memory.deaf_since.value_or(now)) : std::nullopt;
       trace.unseen = hearsay.is_silent(device.node) || now - memory.deaf_since.value_or(now) > kLongestHandshake;
+      const bool is_proved = memory.stats && is_young(*memory.stats, listed.route) && listed.standing == acknowledged;
+      trace.is_unmeasured = (memory.stats || listed.standing == unconfirmed) && !is_proved &&
+                            now - memory.seconds[0].reported >= kSymptomLasts;
       summarise(memory, now, trace);
     }
   }
@@ -107,8 +127,7 @@ void Tracer::remember(Memory& memory, const media::Route& route, const media::Ro
   const std::optional<media::RouteStats> before = std::exchange(memory.stats, stats);
   // Counters that went backwards belong to a new life of the route. Its gaps are news if that life is young.
   if (!before || due(stats) < due(*before) || stats.gaps < before->gaps) {
-    const double age_s = static_cast<double>(due(stats)) / media::Cadence(route.selected().format).packets_per_second();
-    if (stats.gaps == 0 || age_s > seconds(kSymptomLasts)) return;
+    if (stats.gaps == 0 || !is_young(stats, route)) return;
     std::shift_right(memory.seconds.begin(), memory.seconds.end(), 1);
     memory.seconds[0] = {now, {.gaps = stats.gaps}};
     return;

@@ -33,9 +33,10 @@ struct Trace {
   std::optional<Duration> margin;  ///< likewise the most
   bool out_of_place = false;
 
-  bool unseen = false;   ///< its receiver is silent, or does not report its routes
-  PerLeg<bool> blocked;  ///< it crosses a break
-  PerLeg<bool> excused;  ///< or did so lately, which explains whatever its counters say
+  bool is_unmeasured = false;  ///< it may be playing, and its counters have yet to show how well
+  bool unseen = false;         ///< its receiver is silent, or does not report its routes
+  PerLeg<bool> blocked;        ///< it crosses a break
+  PerLeg<bool> excused;        ///< or did so lately, which explains whatever its counters say
 
   /// What both legs missed is a gap, and has its own alarm. But a leg that is broken anyway is no company.
   bool has_own_loss(Leg leg) const { return excused[other(leg)] ? loss[leg] > 0 : missed_alone[leg] > 0; }
@@ -58,6 +59,8 @@ class Tracer {
   explicit Tracer(const show::Show& show) : show_(show), beats_(show.nodes.size()) {}
 
   void follow_show();
+  /// Before the first trace(). It notes the counters of routes that were playing already, to measure them from there.
+  void listen(const Survey& survey);
   std::vector<Trace> trace(const Survey& survey, const Hearsay& hearsay, Duration now);
 
   /// By node, as of the last trace().

@@ -17,8 +17,6 @@ constexpr std::uint64_t kLongestLogPage = 10'000;
 /// Scenes with more routes than this are listed in the background, so that no mute waits for them.
 constexpr std::size_t kFewRoutes = 2000;
 
-Devices devices_of(ControllerApi& desk) { return desk.devices(); }
-
 /// An empty pattern matches all.
 bool fits(const std::string& pattern, const std::string& name) {
   return pattern.empty() || show::matches(pattern, name);
@@ -103,18 +101,18 @@ bool refuse_unknown(const Call& call, const char* parameter, const std::vector<s
   return true;
 }
 
-/// The receivers that may hold routes, scenes and armed changes which the store lacks.
+/// The receivers and keepers that may know of routes, scenes and armed changes which the store lacks.
 class Unheard {
  public:
-  Unheard(const Devices& devices, bool is_catching_up, const std::string& pattern = {}) {
-    for (const control::ListedDevice& device : devices) {
-      if (!device.may_have_more || !fits(pattern, device.name)) continue;
-      names_.push_back(device.name);
-      is_likely_ |= device.is_in_doubt || is_catching_up;
-    }
+  Unheard(const Devices& devices, std::vector<std::string> keepers, bool is_catching_up,
+          const std::string& pattern = {})
+      : names_(control::names_of_unheard(devices, std::move(keepers))) {
+    std::erase_if(names_, [&](const std::string& name) { return !fits(pattern, name); });
+    for (const control::ListedDevice& device : devices)
+      is_likely_ |= device.may_have_more && fits(pattern, device.name) && (device.is_in_doubt || is_catching_up);
   }
 
-  explicit Unheard(ControllerApi& desk) : Unheard(desk.devices(), desk.may_have_old_show()) {}
+  explicit Unheard(ControllerApi& desk) : Unheard(desk.devices(), desk.unheard_keepers(), desk.may_have_old_show()) {}
 
   /// Answers 503, and returns true, if there are any, and the caller has not asked for what the store has.
   bool refuse(const Call& call) const {
@@ -123,9 +121,9 @@ class Unheard {
     return true;
   }
 
-  /// Names them beside the list. An empty list would say that there is nothing, so that waits for them.
-  void answer(const Call& call, Json view, bool is_empty) const {
-    if (is_empty && is_likely_ && refuse(call)) return;
+  /// Names them beside the list. An empty list or a part of a scene would mislead, so that waits if the store is old.
+  void answer(const Call& call, Json view, bool misleads) const {
+    if (misleads && is_likely_ && refuse(call)) return;
     if (!names_.empty()) view["unheard"] = names_;
     call.answer(view);
   }
@@ -136,7 +134,8 @@ class Unheard {
 };
 
 void get_routes(Service& service, const Call& call) {
-  const auto answer = [&service, call](const Devices& devices) {
+  const auto answer = [&service, call](const std::pair<Devices, std::vector<std::string>>& known) {
+    const auto& [devices, keepers] = known;
     std::vector<std::string_view> streams = show::names_of(service.listed.streams);
     for (const control::ListedDevice& device : devices) {
       for (const control::ListedRoute& route : device.routes) {
@@ -157,10 +156,11 @@ void get_routes(Service& service, const Call& call) {
     }
     keep_those_with(call.text("find"), routes);
     const bool is_empty = routes.empty() && !call.text("receiver").empty();
-    Unheard(devices, false, call.text("receiver")).answer(call, {{"routes", std::move(routes)}}, is_empty);
+    Unheard(devices, keepers, false, call.text("receiver")).answer(call, {{"routes", std::move(routes)}}, is_empty);
   };
   // Each route says whether it is confirmed, so only a name needs the present show.
-  service.ask_about_show(call, devices_of, answer, call.text("receiver").empty() && call.text("stream").empty());
+  const auto ask = [](ControllerApi& desk) { return std::pair(desk.devices(), desk.unheard_keepers()); };
+  service.ask_about_show(call, ask, answer, call.text("receiver").empty() && call.text("stream").empty());
 }
 
 std::pair<control::SceneSnapshot, Unheard> scenes_of(ControllerApi& desk) {
@@ -199,12 +199,11 @@ void get_scene(Service& service, const Call& call) {
     const auto found = std::ranges::find(scenes, name, &control::ListedScene::name);
     return found == scenes.end() ? std::nullopt : std::optional(std::move(*found));
   };
-  const auto go_on = [&service, call, old_will_do, find](const auto& known) {
-    const auto answer = [call, old_will_do, unheard = known.second](const std::optional<control::ListedScene>& found) {
+  const auto go_on = [&service, call, find](const auto& known) {
+    const auto answer = [call, unheard = known.second](const std::optional<control::ListedScene>& found) {
       if (!found && unheard.refuse(call)) return;
       if (!found) return call.refuse(404, fmt::format("there is no scene named \"{:.64}\"", call.text("name")));
-      if (found->unheard.empty() || old_will_do) return call.answer(view_of(*found));
-      call.refuse(503, found->unheard + " has not been heard, and the store may have lost its part of the scene");
+      unheard.answer(call, view_of(*found), !found->unheard.empty());
     };
     with_scenes(service, call, known.first, find, answer);
   };

@@ -123,6 +123,7 @@ Json view_of_health(const show::Show& show, const StatusPoller& lookout) {
   return {{"time", json_of(lookout.survey().time)},
           {"age_ms", (StatusPoller::now() - now.at) / 1ms},
           {"verdict", name(now.verdict)},
+          {"unheard", now.unheard},
           {"routes",
            {{"protected", now.routes.protected_},
             {"unprotected", now.routes.unprotected},

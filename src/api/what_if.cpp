@@ -62,7 +62,7 @@ void answer(Service& service, const Call& call, const std::vector<std::string>& 
   const alarms::Monitor& monitor = service.lookout.monitor();
   Result<alarms::Forecast> forecast = alarms::what_if(words, service.show, monitor, survey);
   if (!forecast) return call.refuse(400, forecast.error().message);
-  if (monitor.assessment().verdict == alarms::Verdict::unknown)
+  if (monitor.assessment().verdict == alarms::Verdict::unknown && monitor.assessment().unheard.empty())
     return call.refuse(503, "the controller has not heard enough of the plant to say; try again");
   const std::map<std::string, bool> members = service.etcd_members();
   const auto answering = std::ranges::count_if(members, [](const auto& it) { return it.second; });

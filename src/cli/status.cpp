@@ -114,6 +114,9 @@ void print_health(const Json& health) {
   if (is_bad && routes["failing"] == 0 && routes["unprotected"] == 0 && health["alarms"].empty())
     fmt::print("  {:<11}  {}\n", "clearing",
                "A fault passed too quickly to be named. This clears after five good seconds.");
+  if (const Json unheard = health.value("unheard", Json::array()); !unheard.empty())
+    fmt::print("  {:<11}  {}{} not been heard, and may know of more routes.\n", "note", text(unheard.front()),
+               unheard.size() == 1 ? " has" : " and others have");
   if (const int muted = health.value("muted_outputs", 0); muted > 0)
     fmt::print("  {:<11}  {} output{} muted. `corvane output list` shows which.\n", "note", muted,
                muted == 1 ? " is" : "s are");

@@ -74,7 +74,7 @@ struct ListedDevice {
   Version held = 0;               ///< of the table that the receiver last said it has, once it is reconciled
   /// What the receiver last said it plays, while `routes` includes edits that it has not been given.
   std::optional<std::vector<media::Route>> plays_instead{};
-  bool may_have_more = false;       ///< it has not been heard, and nothing shows that the store has all that it holds
+  bool may_have_more = false;       ///< this leader has not heard it, so it may hold more than the store
   bool may_lack_edits = false;      ///< it has not been heard, and `routes` includes edits that it has not confirmed
   bool is_in_doubt = false;         ///< it has not been heard, and the store is known to be old
   bool has_pending_routes = false;  ///< `routes` differs from what it plays, by requests that are not through yet
@@ -84,6 +84,17 @@ struct ListedDevice {
   std::vector<ListedOutput> outputs{};
   std::vector<ListedRoute> outgoing{};  ///< not in `routes`, but its table plays them until a request is through
 };
+
+/// The receivers that may hold more than is listed, and then the `keepers`.
+inline std::vector<std::string> names_of_unheard(const std::vector<ListedDevice>& devices,
+                                                 std::vector<std::string> keepers) {
+  std::vector<std::string> names;
+  for (const ListedDevice& device : devices) {
+    if (device.may_have_more) std::erase(keepers, names.emplace_back(device.name));
+  }
+  names.insert(names.end(), keepers.begin(), keepers.end());
+  return names;
+}
 
 struct ListedScene {
   std::string name;
@@ -247,6 +258,8 @@ class ControllerApi {
   /// How far the nodes bear show() out. It is `unheard` until this leader has heard a box.
   enum class Backing : std::uint8_t { unheard, partial, confirmed };
   virtual Backing show_backing() const = 0;
+  /// Those that may have a later version of the show. Empty once this leader has heard most keepers.
+  virtual std::vector<std::string> unheard_keepers() const = 0;
 
   /// The routes for which an apply would be refused at this moment. It changes nothing.
   virtual Result<std::vector<Loss>> losses(const ApplyShow& apply) const = 0;

@@ -65,6 +65,36 @@ def test_a_command_waits_out_a_restart_and_takes_effect_once(room):
     assert [entry["id"] for entry in api.get("/log")["entries"]].count("patient") == 1
 
 
+def test_a_restarted_controller_names_a_rack_that_may_have_more_than_its_store(room):
+    """An earlier copy of the store looks the same."""
+    plant, api, _ = room
+    assert api.send("PUT", "/scenes/known").status == 200
+    power_off(plant, "wedge-1")
+    power_off(plant, "control")
+    plant.fault("power-on", "node=control")
+
+    def names_only_it():
+        with contextlib.suppress(ConnectionError):
+            return api.send("GET", "/health").json.get("unheard") == ["wedge-1"]
+
+    eventually(names_only_it)
+    for path in "/routes", "/armed", "/scenes/known":
+        assert api.get(path)["unheard"] == ["wedge-1"], path
+    assert api.send("GET", "/scenes/encore").status == 503
+
+    script = api.patch(add("vocal", "wedge-3", 7), id="without-a-ticket")
+    assert script.status == 503 and "wedge-1" in script.json["reason"]
+    api.acknowledged(add("vocal", "wedge-3", 7))
+    assert plant.ask("route", "remove", "wedge-3:7").returncode == 0
+    assert plant.ask("output", "mute", "wedge-3:7", "--id", "a-mute").returncode == 0
+    assert plant.ask("output", "unmute", "wedge-3:7").returncode == 0
+
+    plant.fault("power-on", "node=wedge-1")
+    eventually(api.is_settled)
+    assert "unheard" not in api.get("/scenes") and api.send("GET", "/scenes/encore").status == 404
+    api.acknowledged(add("vocal", "wedge-3", 7), id="without-a-ticket")
+
+
 WEDGE_1 = b"receiver/1d8e1523/table/2/0"  # its outputs. The uid follows from its name and the show's
 DAMAGE = {
     "header": lambda data: [(0, 100)],

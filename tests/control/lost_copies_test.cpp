@@ -139,6 +139,7 @@ TEST_F(ALostStore, EndsARecallOnceTheCrewHasFollowedItsAdviceOnADeadRack) {
     plant.devices[1].outputs = 0;
     plant.devices[1].feeds.clear();
   });
+  ASSERT_EQ(ask(ApplyShow{.switched_off = {rack(1)}}, 3s).outcome, Outcome::acknowledged) << "it is a keeper too";
   const Reply removal = ask(ApplyShow{.file = file, .may_remove = {rack(1)}}, 3s);
   EXPECT_EQ(outcome_after(0s, waiting), Outcome::superseded);
   EXPECT_THAT(removal.reason, HasSubstr("--switched-off rack-1"));
@@ -176,16 +177,17 @@ TEST_F(ALostStore, RunsNoLateCopyWithoutATicketThoughNoReceiptIsInReach) {
   EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
 }
 
-TEST_F(ALostStore, DISABLED_KeepsAnOutcomeThoughItsReceiversDiskIsLostToo) {
+/// No copy of its first outcome is left: see docs/limits.md.
+TEST_F(ALostStore, DoesNotCallARetryRefusedIfItsReceiversDiskIsLostToo) {
   ask(add(0, 4, 6));
   Request patch = request(swap(0, 4, 7));
   patch.ticket = desk().ticket();
-  const Outcome first = ask(patch).outcome;
+  ASSERT_EQ(ask(patch).outcome, Outcome::acknowledged);
   reboot_with(model.node(0), {});
   reboot_with(model.controller(), {});
   model.run_for(5s);
   patch.ticket = desk().submit(patch).ticket;
-  EXPECT_EQ(ask(patch).outcome, first);
+  EXPECT_EQ(ask(patch).outcome, Outcome::superseded);
 }
 
 TEST_F(ALostStore, DISABLED_KeepsARequestThatWasPendingForARackThatIsOff) {
@@ -197,7 +199,7 @@ TEST_F(ALostStore, DISABLED_KeepsARequestThatWasPendingForARackThatIsOff) {
   EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 7)}));
 }
 
-TEST_F(ALostStore, DISABLED_MakesNoForkOfAnApplyThatOnlyAbsentBoxesHave) {
+TEST_F(ALostStore, MakesNoForkOfAnApplyThatOnlyAbsentBoxesHave) {
   const Contents store = model.store().contents;
   const Contents disk = model.node(2).disk.contents;
   model.node(1).power_off();
@@ -207,7 +209,9 @@ TEST_F(ALostStore, DISABLED_MakesNoForkOfAnApplyThatOnlyAbsentBoxesHave) {
   reboot_with(model.node(2), disk);
   model.node(1).power_on();
   model.run_for(5s);
-  ask(ApplyShow{}, 5s);
+  const Reply waiting = ask(ApplyShow{}, 5s);
+  EXPECT_EQ(waiting.outcome, Outcome::unavailable);
+  EXPECT_THAT(waiting.reason, testing::AllOf(HasSubstr("desk"), HasSubstr("--switched-off")));
   for (const NodeId away : {0, 3}) model.node(away).cut = {};
   model.run_for(5s);
   EXPECT_THAT(desk().forks(), testing::IsEmpty());

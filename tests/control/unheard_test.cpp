@@ -82,6 +82,32 @@ TEST_F(ANewLeader, RunsNoPartOfAnEditThatAnUnheardRackMayHaveLocked) {
   }
 }
 
+TEST_F(ANewLeader, NeedsTheCrewsWordOnADeadKeeperForItsFirstApplyOnly) {
+  model.node(4).power_off();
+  EXPECT_EQ(ask(ApplyShow{}, 5s).outcome, Outcome::acknowledged) << "this leader has heard it";
+  restart();
+  EXPECT_EQ(ask(ApplyShow{}, 5s).outcome, Outcome::unavailable);
+  EXPECT_EQ(ask(ApplyShow{.switched_off = {rack(4)}}, 5s).outcome, Outcome::acknowledged);
+  EXPECT_EQ(ask(ApplyShow{}, 5s).outcome, Outcome::acknowledged);
+}
+
+TEST_F(ANewLeader, ConfirmsNoRouteUnderANameThatItsSenderTooMayHaveMissedAChangeOf) {
+  const auto swap_sides = [&] {
+    for (NodeId node = 0; node <= 5; ++node) cut(node, !model.node(node).cut.red);
+  };
+  for (const NodeId node : {0, 5}) cut(node);
+  const Blob file = model.edited_file([](Plant& it) { it.streams[0].source.name = "band"; });
+  ASSERT_EQ(ask(ApplyShow{.file = file, .switched_off = {rack(0), "desk"}}, 5s).outcome, Outcome::acknowledged);
+  swap_sides();
+  start_on({}, 5s);
+  const ListedRoute listed = desk().devices().at(0).routes.at(0);
+  EXPECT_EQ(listed.standing, Standing::unconfirmed) << listed.stream;
+  EXPECT_THAT(listed.reason, HasSubstr(rack(3)));
+  for (const NodeId node : {3, 4}) mend(node);
+  EXPECT_EQ(desk().devices().at(0).routes.at(0).stream, "band");
+  EXPECT_EQ(standing(0, 0), Standing::acknowledged);
+}
+
 /// Rack 1 misses a request that rack 0 takes, and the store is then lost.
 class ALateRetry : public ANewLeader {
  protected:
@@ -159,14 +185,18 @@ TEST_F(ALateRetry, IsCarriedOutBehindLaterRequestsThatDoNotTouchIt) {
   expect_both_play({stereo(0, 1), stereo(4, 3)});
 }
 
-TEST_F(ALateRetry, OfAMuteLeavesOutOnlyWhatHasBeenUnmutedSince) {
+TEST_F(ALateRetry, OfAMuteIsCarriedOutBehindALaterMute) {
   Request first = half_done(Patch{.settings = {{"rack-*", 0, 2, Setting::mute, 1}}});
-  ASSERT_EQ(ask(Patch{.settings = {{"rack-*", 1, 1, Setting::mute, 0}}}).outcome, Outcome::acknowledged);
+  ASSERT_EQ(ask(Patch{.settings = {{"rack-*", 1, 1, Setting::mute, 1}}}).outcome, Outcome::acknowledged);
   EXPECT_EQ(retry(first).outcome, Outcome::acknowledged);
-  for (const NodeId node : {0, 1}) {
-    EXPECT_TRUE(is_muted(node, 0)) << node;
-    EXPECT_FALSE(is_muted(node, 1)) << node;
-  }
+  EXPECT_TRUE(is_muted(1, 0));
+}
+
+TEST_F(ALateRetry, OfAnUnmuteDoesNotLiftALaterMute) {
+  Request first = half_done(Patch{.settings = {{"rack-*", 0, 2, Setting::mute, 0}}});
+  ASSERT_EQ(ask(Patch{.settings = {{"rack-*", 1, 1, Setting::mute, 1}}}).outcome, Outcome::acknowledged);
+  EXPECT_EQ(retry(first).outcome, Outcome::superseded);
+  for (const NodeId node : {0, 1}) EXPECT_TRUE(is_muted(node, 1)) << node;
 }
 
 }  // namespace

@@ -415,6 +415,55 @@ TEST(Alarms, TheRouteThatPlaysUnderAPendingSwapStillCounts) {
   EXPECT_TRUE(gaps_are_named({"do = 'loss', node = 'desk', traffic = 'audio', share = 0.6"}));
 }
 
+/// What the controller says in its second life, which begins at kFault.
+std::vector<alarms::Assessment> after_a_restart(const std::string& earlier) {
+  const show::Show hall = load_show(R"(
+    switch = [{ name = "core" }]
+    grandmaster = [{ name = "gm-{1..3}", switch = "core" }]
+    controller = [{ name = "controller", switch = "core" }]
+    device = [{ name = "desk", kind = "console", switch = "core" },
+              { name = ["amp", "idle"], kind = "amplifier", switch = "core", outputs = 2 }]
+    stream = [{ name = "mix", from = "desk" }]
+    route = [{ stream = "mix", to = "amp" }])");
+  std::vector<alarms::Assessment> surveys;
+  const worlds::RunOptions options = watching([&](const alarms::Monitor& monitor, const auto&, auto) {
+    if (!surveys.empty() && monitor.assessment().at < surveys.back().at) surveys.clear();
+    surveys.push_back(monitor.assessment());
+  });
+  Rehearsal(hall,
+            fmt::format(
+                "duration = '{}s'\nevent = [{}{{ at = '{}s', do = 'power-off', node = 'controller', for = '200ms' }}]",
+                (kFault + 8s) / 1s, earlier, kFault / 1s),
+            options);
+  return surveys;
+}
+
+TEST(Alarms, ARestartedControllerCallsNoPlantProtectedThatHasLostRed) {
+  const std::string cut = "{ at = '6s', do = 'cut', link = 'desk.red', traffic = 'audio' },";
+  const std::string recall =
+      "{ at = '5s', do = 'save-scene', scene = 'a' }, { at = '7s', do = 'recall-scene', scene = 'a' },";
+  const std::string loss = "{ at = '6s', do = 'loss', link = 'desk.red', traffic = 'audio', share = 0.3 },";
+  for (const std::string& faults : {cut, cut + recall, loss}) {
+    for (const alarms::Assessment& each : after_a_restart(faults)) {
+      EXPECT_NE(each.verdict, Verdict::protected_) << faults << seconds(each.at);
+      if (each.at < 2400ms) continue;
+      EXPECT_EQ(each.verdict, Verdict::unprotected) << faults << seconds(each.at);
+      EXPECT_THAT(each.alarms, ElementsAre(testing::Field(&alarms::Alarm::cause, alarms::Cause::loss)));
+    }
+  }
+}
+
+TEST(Alarms, ARestartedControllerNamesAReceiverThatMayHaveRoutesWhichItsStoreLacks) {
+  for (const alarms::Assessment& each : after_a_restart("{ at = '6s', do = 'power-off', node = 'idle' },")) {
+    EXPECT_EQ(each.verdict, Verdict::unknown) << seconds(each.at);
+    if (each.at > 2s) {
+      EXPECT_THAT(each.unheard, ElementsAre("idle"));
+    }
+  }
+  for (const alarms::Assessment& each : after_a_restart(""))
+    EXPECT_TRUE(each.at < 2400ms || each.verdict == Verdict::protected_) << seconds(each.at);
+}
+
 TEST(Alarms, AForeignRouteDependsOnItsReceiversOwnCables) {
   const show::Show show = load_show("shows/club.toml");
   const NodeId receiver = show.routes.front().receiver;

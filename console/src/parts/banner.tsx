@@ -2,7 +2,7 @@
 import { useEffect } from "preact/hooks";
 import { Tone } from "../tones";
 import { Health } from "../types";
-import { counted, lasted, number } from "../words";
+import { counted, lasted, number, someOf } from "../words";
 import { Icon } from "./marks";
 
 type Line = [tone: Tone, word: string, why: string];
@@ -15,6 +15,8 @@ function lineFor(health: Health | undefined, staleMs: number | null): Line {
   if (!health) return ["unknown", "Connecting", ""];
   const { verdict, routes, alarms, controller } = health;
   if (!controller.leading) return ["unknown", "Standby", controller.trouble ?? `${controller.name} does not lead.`];
+  if (verdict === "unknown" && health.unheard.length)
+    return ["unknown", "Unknown", `This controller has not heard ${someOf(health.unheard)}, which may know of more routes.`];
   if (verdict === "unknown")
     return ["unknown", "Unknown", alarms[0]?.title ?? "The controller has only just begun to listen to the plant."];
   if (verdict === "protected") {

@@ -364,6 +364,10 @@ bool Controller::may_have_old_show() const {
          !std::ranges::all_of(term_->receivers().mirrors(), is_heard);
 }
 
+std::vector<std::string> Controller::unheard_keepers() const {
+  return term_ ? term_->unheard_keepers() : std::vector<std::string>{};
+}
+
 ControllerApi::Backing Controller::show_backing() const {
   if (!term_) return Backing::unheard;
   return std::min(term_->show().backing(now_()),
@@ -388,7 +392,7 @@ std::vector<Trouble> Controller::troubles() const {
 }
 
 std::vector<ListedDevice> Controller::devices() const {
-  return term_ ? list_devices(term_->receivers(), outlet_, now_()) : std::vector<ListedDevice>{};
+  return term_ ? list_devices(term_->receivers(), unheard_keepers(), outlet_, now_()) : std::vector<ListedDevice>{};
 }
 
 SceneSnapshot Controller::scene_snapshot() const {

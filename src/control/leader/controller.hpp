@@ -74,6 +74,7 @@ class Controller final : public ControllerApi {
   Result<std::vector<Loss>> losses(const ApplyShow& apply) const override;
   bool may_have_old_show() const override;
   Backing show_backing() const override;
+  std::vector<std::string> unheard_keepers() const override;
   std::vector<Stranger> strangers() const override;
   std::vector<Fork> forks() const override;
   std::vector<Trouble> troubles() const override;

@@ -1,5 +1,7 @@
 #include "control/leader/listings.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "control/table/edit.hpp"
@@ -292,7 +294,8 @@ std::vector<ListedScene> list_scenes(const std::vector<SceneHolder>& holders) {
 
 }  // namespace
 
-std::vector<ListedDevice> list_devices(const Receivers& receivers, const Outlet& outlet, LocalTime now) {
+std::vector<ListedDevice> list_devices(const Receivers& receivers, const std::vector<std::string>& unheard_keepers,
+                                       const Outlet& outlet, LocalTime now) {
   std::optional<ShowTime> time = receivers.time().time_despite_slow_reports(now);
   // That estimate may rest on a slow report for a moment, though quicker ones are at hand.
   for (const auto& [uid, mirror] : receivers.mirrors()) {
@@ -303,6 +306,12 @@ std::vector<ListedDevice> list_devices(const Receivers& receivers, const Outlet&
   std::vector<ListedDevice> listed;
   for (const Mirror* mirror : present(receivers)) {
     ListedDevice& device = listed.emplace_back(list_device(receivers, *mirror, now));
+    for (ListedRoute& route : device.routes) {
+      if (unheard_keepers.empty() || route.standing != Standing::acknowledged) continue;
+      route.standing = Standing::unconfirmed;
+      route.reason = fmt::format("its names may have changed, and the keepers {} have not been heard",
+                                 fmt::join(unheard_keepers, ", "));
+    }
     device.addresses = outlet.addresses_of(mirror->device().uid);
     const std::optional<Status>& status = mirror->link().status();
     if (!status) continue;

@@ -8,7 +8,8 @@
 
 namespace corvane::control {
 
-std::vector<ListedDevice> list_devices(const Receivers& receivers, const Outlet& outlet, LocalTime now);
+std::vector<ListedDevice> list_devices(const Receivers& receivers, const std::vector<std::string>& unheard_keepers,
+                                       const Outlet& outlet, LocalTime now);
 SceneSnapshot snapshot_scenes(const Receivers& receivers);
 std::vector<ArmedChange> list_armed(const Receivers& receivers, const RequestLog& log, LocalTime now);
 

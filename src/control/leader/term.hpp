@@ -27,6 +27,10 @@ class Term final : private ShowHost {
   Memos& memos() { return memos_; }
   Ticket ticket() const { return outcomes_.ticket(); }
   Leadership leadership() const;
+  std::vector<std::string> unheard_keepers() const {
+    const bool has_heard_most = show_.has_read_keepers() || (show_.is_founded() && show_.applies().has_most_keepers());
+    return has_heard_most ? std::vector<std::string>{} : show_.boxes().unheard_keepers();
+  }
 
   Reply submit(const Request& request, LocalTime now);
   std::optional<Reply> reply(std::string_view id, LocalTime now) const;

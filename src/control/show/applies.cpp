@@ -199,6 +199,27 @@ Verdict Applies::check_ready(const ApplyShow& apply, LocalTime now) {
   return {};
 }
 
+/// If the store and one keeper have gone back, only another keeper may have the last version. To put a spare in a
+/// keeper's place says that its box is off.
+Verdict Applies::check_every_keeper(const ApplyShow& apply, LocalTime now) const {
+  if (has_applied_) return {};
+  const std::vector<std::string> unheard = context_.boxes.unheard_keepers();
+  for (const proto::Keeper& keeper : context_.shared.running().version().keepers()) {
+    if (std::ranges::count(unheard, keeper.name()) == 0 || excuses(keeper)) continue;
+    const auto replaces_it = [&](const Proposal& it) {
+      return std::ranges::any_of(it.next.members, [&](const Member& next) {
+        return next.name == keeper.name() && std::ranges::count(next.boxes, apply.needs_box) > 0;
+      });
+    };
+    if (!apply.needs_box.empty() && propose(apply, 1, now).map(replaces_it).value_or(true)) continue;
+    return must_wait(fmt::format(
+        "{0} keeps the show and may have a later version, but this controller has not heard it; switch it on, or "
+        "give --switched-off {0}",
+        keeper.name()));
+  }
+  return {};
+}
+
 Result<const OtherVersion*> Applies::side_to_keep(const ApplyShow& apply, LocalTime now) const {
   if (context_.others.all().empty() && !insists_) return fail("the show has no fork to end");
   if (apply.side.empty()) return context_.others.preferred(now);
@@ -274,7 +295,8 @@ Result<std::vector<Loss>> Applies::losses(const ApplyShow& apply, LocalTime now)
 
 tl::expected<Applies::Proposal, Reply> Applies::judge(const Request& request, LocalTime now) {
   const ApplyShow& apply = std::get<ApplyShow>(request.action);
-  if (const Verdict ready = check_ready(apply, now); !ready) return tl::unexpected(ready.error());
+  if (const Verdict ready = check_ready(apply, now).and_then([&] { return check_every_keeper(apply, now); }); !ready)
+    return tl::unexpected(ready.error());
   for (const auto& [id, other] : context_.others.all()) {
     if (other.value && find_receipt(*other.value, key_of(request.id), digest_of_request(request)))
       return must_wait("the other side of a fork has taken it already; run `corvane show keep`, and send it again");
@@ -324,6 +346,7 @@ void Applies::write(const Request& request, std::uint64_t digest, Proposal propo
   const ApplyShow& apply = std::get<ApplyShow>(request.action);
   proto::RegisterValue& value = context_.shared.edit();
   insists_ = false;
+  has_applied_ = true;
   if (apply.kind != Kind::apply) merge_receipts(proposal.kept);
   proto::ShowReceipt& receipt = proposal.plan.receipt;
   receipt.set_request(key_of(request.id));

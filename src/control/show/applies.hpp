@@ -123,6 +123,7 @@ class Applies {
 
   void mark_as_forced(const std::vector<std::string>& switched_off);
   Verdict check_ready(const ApplyShow& apply, LocalTime now);
+  Verdict check_every_keeper(const ApplyShow& apply, LocalTime now) const;
   Verdict check_keepers(const proto::ShowVersion& version, bool is_merge) const;
   Result<Proposal> propose(const ApplyShow& apply, std::uint64_t random, LocalTime now) const;
   tl::expected<Proposal, Reply> judge(const Request& request, LocalTime now);
@@ -147,6 +148,7 @@ class Applies {
   mutable const std::vector<std::string>* judged_off_ = nullptr;
   std::vector<std::string> forced_off_;  ///< that of a request which waits for the open write
   bool insists_ = false;
+  bool has_applied_ = false;
   bool has_read_store_ = false;
 };
 
