@@ -52,6 +52,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [routes](routes.md) | Whole tables, versioned by show time, in the store first and then on the receiver's disk. |
 | [last-words](last-words.md) | Every answer is saved before it is said. A scene's sample is pencilled in, and a swap waits for its stream. |
 | [retries](retries.md) | Both disks remember a receiver's last 4,096 requests, in pages that are sent once. |
+| [waiting-to-catch-up](waiting-to-catch-up.md) | A new leader runs no possible repeat, and calls no list whole and no plant protected, until it has heard all who could know better. |
 | [replace-only-what-was-seen](replace-only-what-was-seen.md) | An apply, or an edit with no date, replaces only what it saw, or waits |
 | [migration](migration.md) | Format 3 is converted once, where a disk or a store is opened. |
 | [fresh-nights](fresh-nights.md) | Every failing night of the large swarm, with its cause and its fix. |
