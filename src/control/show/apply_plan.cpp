@@ -204,6 +204,18 @@ Uses only_in(Uses one, const Uses& other) {
   return one;
 }
 
+/// `dropped` and `gained` are the routes that only the last file has, and only the next.
+void note_dropped_and_delayed(const Plant::Device& device, const Uses& dropped, const Uses& gained,
+                              proto::ApplyPart& part) {
+  for (const Use& old : only_in(dropped, gained)) note(old, *part.add_dropped());
+  for (const Use& use : gained) {
+    const auto old =
+        std::ranges::find_if(dropped, [&](auto& it) { return it.feed.outputs.overlaps(use.feed.outputs); });
+    if (use.feed.delay_samples != (old == dropped.end() ? device.delay_samples : old->feed.delay_samples))
+      note(use, *part.add_delayed()).set_delay(use.feed.delay_samples);
+  }
+}
+
 /// Notes the routes that keep their source, and get a new delay or backup.
 void note_altered(const Table& table, const Plant& next, const Plant::Device& device, proto::ApplyPart& part) {
   Streams streams;
@@ -277,12 +289,7 @@ Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& 
   for (const Use& use : ends_a_fork ? live : Uses{}) {
     for (Uses* changed : {&dropped, &gained}) cut(*changed, use, false);
   }
-  for (const Use& old : only_in(dropped, gained)) note(old, *part.add_dropped());
-  for (const Use& use : gained) {
-    const auto old = std::ranges::find_if(before, [&](auto& it) { return it.feed.outputs.overlaps(use.feed.outputs); });
-    if (use.feed.delay_samples != (old == before.end() ? mirror.device().delay_samples : old->feed.delay_samples))
-      note(use, *part.add_delayed()).set_delay(use.feed.delay_samples);
-  }
+  note_dropped_and_delayed(mirror.device(), dropped, gained, part);
   const bool patches_whole_routes = mirror.link().status() && !mirror.link().status()->patches_by_output;
   Feeds playing_on;  // the file drops these, but they sound until their successors come
   for (const Use& old : patches_whole_routes ? dropped : only_in(dropped, gained)) {
