@@ -382,7 +382,7 @@ paths:
         "200": { description: OK, content: { "text/csv; charset=utf-8": {} } }
         default: { $ref: "#/components/responses/Error" }
     post:
-      summary: Patch and label from a sheet, as one change. Send it again while it answers 503
+      summary: Label and then patch from a sheet. Send it again while it answers 503
       x-needs: operator
       parameters: *wait
       requestBody: &sent { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/SentFile" } } } }
@@ -405,7 +405,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
   /api/v1/restore:
     post:
-      summary: Go back to a backup. Send it again while it answers 503
+      summary: Go back to a backup, in the steps mute, apply and patch. Send it again while it answers 503
       x-needs: operator
       parameters: *wait
       requestBody: *sent
@@ -874,6 +874,11 @@ components:
         refusal: { enum: [invalid, unknown-name, overload, id-reused, would-remove, changed, locked] }
         ticket: { type: string, description: For the next try or request }
         error: *text
+        step: { enum: [mute, apply, patch], description: "Of a sheet or a restore: the step that it has reached" }
+        muted:
+          type: array
+          description: "Of a restore: the outputs that it leaves muted, though its backup does not"
+          items: { type: object, required: [receiver, output, channels], properties: { receiver: *text, output: *ordinal, channels: *ordinal } }
         removals: &removals
           type: array
           description: The routes that an apply would remove

@@ -138,7 +138,7 @@ bool keeps_its_source(const CheckContext& context, const Request& restore, NodeI
 template <class Values>
 void allow_the_quieter_during_restores(const CheckContext& context, const Rack& rack, std::int64_t output,
                                        Setting setting, Values& allowed) {
-  for_each_edit(context, rack.node, output, setting, [&](const Request& request, const Adjusted& edit) {
+  const auto allow = [&](const Request& request, const Adjusted& edit) {
     if (!request.restores || request.was_refused()) return;
     const bool was_awaited = request.is_acknowledged() || request.closed == TrueTime::never();
     const TrueTime fired = when_stepped(context, rack.node, request, control::TableCause::fired, request.accepted);
@@ -149,10 +149,30 @@ void allow_the_quieter_during_restores(const CheckContext& context, const Rack& 
                          rack.expected.during(request.first_asked, end_of(during))))
       return;
     for (const auto& [value, times] : Values(allowed)) {
+      const std::int32_t asked = edit.setting == Setting::restore_ends ? 0 : edit.value;
       if (intersects(times, during))
-        allowed[setting == Setting::mute ? value | edit.value : std::min<std::int32_t>(value, edit.value)] += during;
+        allowed[setting == Setting::mute ? value | asked : std::min<std::int32_t>(value, asked)] += during;
     }
-  });
+  };
+  for_each_edit(context, rack.node, output, setting, allow);
+  if (setting == Setting::mute) for_each_edit(context, rack.node, output, Setting::restore_ends, allow);
+}
+
+/// An output that a restore has muted keeps its level until what it had been given by the restore's end has played out.
+template <class Values>
+void allow_the_tails_of_restores(const CheckContext& context, const Rack& rack, std::int64_t output, Setting setting,
+                                 Values& allowed) {
+  Duration tail{};
+  for (const Rack::Spell& spell : rack.spells) {
+    if (spell.feed.feeds(output))
+      tail = std::max(tail, spell.latency + Duration{1s} * spell.feed.delay_samples / media::kSampleRate);
+  }
+  for (const auto& [time, settings] : rack.settings) {
+    if (!settings.contains(output) || !settings.at(output).is_restoring || end_of(time) >= context.history.end())
+      continue;
+    const TrueTime end = first_clear(context.history.node(rack.node).frozen, end_of(time), tail + kLatestChange);
+    allowed[settings.at(output)[setting]] += between(end_of(time), end);
+  }
 }
 
 bool is_quieter(Setting setting, std::int32_t one, std::int32_t other) {
@@ -293,6 +313,7 @@ void LevelJudge::judge_output(const Rack& rack, std::int64_t output, const Spans
     if (setting == Setting::mute) allowed[1] += early_mutes(rack.node, output);
     excuse_allowed("early-mute");
     if (setting != Setting::polarity) allow_the_quieter_during_restores(context_, rack, output, setting, allowed);
+    if (setting != Setting::polarity) allow_the_tails_of_restores(context_, rack, output, setting, allowed);
     excuse_allowed("restore-level");
     for (auto& [value, times] : allowed) {
       if (value == 0 || may_have_any) times += stale;
@@ -357,7 +378,8 @@ void LevelJudge::judge_acknowledgement(const Request& request, NodeId place) {
   context_.report[Promise::keep].exercised |= had_to_be_kept(context_, place, request.closed, context_.history.end());
   for (const auto& each : settings_in(request, place)) {
     const std::int64_t output = each.first.first;
-    const Adjusted& edit = *each.second;
+    Adjusted edit = *each.second;
+    if (edit.setting == Setting::restore_mutes) std::tie(edit.setting, edit.value) = std::pair(Setting::mute, 1);
     const auto was_in_force = [&](NodeId cables) {
       if (edit.setting != Setting::tone)
         return intersects(values_of(cables, output, edit.setting, Ramps::left_out)[edit.value], wait);

@@ -13,6 +13,10 @@ bool is_one_of(const evidence::Fact& fact) {
   return (std::holds_alternative<Kinds>(fact) || ...);
 }
 
+bool is_a_step_of_a_restore(const Request& request) {
+  return !request.settings.empty() && request.settings.begin()->second.front().setting > control::Setting::tone;
+}
+
 /// A retry goes to the receivers of its first try, whatever its names and patterns have come to mean.
 void give_retries_their_settings(std::deque<Request>& requests) {
   std::map<evidence::NameKey, decltype(Request::settings)> earlier;
@@ -53,7 +57,7 @@ void Requests::hear(const evidence::Record& record) {
                         },
                         [&](const evidence::Adjusted& edit) {
                           const bool can_be = edit.receiver < report_.manifest.show.nodes.size() &&
-                                              edit.setting <= control::Setting::tone;
+                                              edit.setting <= control::Setting::restore_ends;
                           if (can_be && edit.channels > 0) return hear(record.at, edit);
                           report_.evidence.add({record.at, "a controller", "took a setting that there cannot be"});
                         },
@@ -118,8 +122,8 @@ void Requests::hear(TrueTime at, const evidence::Replied& reply) {
 bool Requests::is_pending(const Request& request) const {
   const auto refused = refused_again_.find(request.head.request);
   if (request.closed != TrueTime::never()) return false;
-  // Its client waits for the restore, and drops a lost edit of the show that is no longer needed.
-  if (request.restores && request.is_apply()) return false;
+  // Its client waits for the restore's patch, and drops an earlier step that is lost and no longer needed.
+  if (request.restores ? request.is_apply() : is_a_step_of_a_restore(request)) return false;
   // A late copy with a ticket is dropped if the leader forgets it.
   if (request.asked.ticket && last_words_.contains(request.head.request)) return false;
   // One with no order was only being refused again, by a controller that then lost the lead.

@@ -6,6 +6,17 @@ namespace corvane::checker {
 
 using control::Verb;
 
+/// A restore unmutes an output only if nobody has muted it since the restore began, not even another restore.
+void TableModel::Output::set(control::Setting setting, std::int32_t value) {
+  using enum control::Setting;
+  if (setting < tone) settings[setting] = static_cast<std::int16_t>(value);
+  if (setting == restore_begins || (setting == restore_mutes && settings[mute] == 0)) last_restore = value;
+  if (setting == restore_mutes) std::tie(settings[mute], settings.is_restoring) = std::pair(1, true);
+  if (setting == mute) last_restore = 0;
+  if (setting == restore_ends && last_restore == value) settings[mute] = 0;
+  if (settings[mute] == 0 || (setting == restore_ends && last_restore == 0)) settings.is_restoring = false;
+}
+
 Span TableModel::route_at(const Outputs& outputs, std::int64_t output) {
   const auto is_joined = [&](std::int64_t upper) {
     if (upper == 0 || upper == std::ssize(outputs)) return false;
@@ -59,8 +70,7 @@ Spans TableModel::run(const std::vector<Edit>& edits, Outputs& outputs, const Re
     const auto end = outputs.begin() + span.upper();
     if (!is_recall && edit.is_stopped_by_a_lock() && std::any_of(first, end, is_locked)) continue;
     if (edit.setting) {
-      for (Output& output : std::span(first, end))
-        output.settings[*edit.setting] = static_cast<std::int16_t>(edit.value);
+      for (Output& output : std::span(first, end)) output.set(*edit.setting, edit.value);
       continue;
     }
     const bool has_stream = edit.verb == Verb::add || edit.verb == Verb::swap;

@@ -138,7 +138,9 @@ class TableModel {
     bool has_named_delay = false;  ///< by an edit, and not by a recall, a restore or a file
     std::optional<Feed::Backup> backup{};
     control::OutputSettings settings{};
+    std::int32_t last_restore = 0;  ///< the tag of the last that began, unless the output has been muted since
 
+    void set(control::Setting setting, std::int32_t value);
     bool is_locked() const { return settings[control::Setting::lock] != 0; }
     void cut() {
       stream.reset();

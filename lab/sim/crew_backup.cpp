@@ -1,8 +1,8 @@
 #include "sim/crew_backup.hpp"
 
+#include "patch_files/file_steps.hpp"
 #include "patch_files/restore.hpp"
 #include "patch_files/saved_show.hpp"
-#include "patch_files/show_then_patch.hpp"
 #include "show/document.hpp"
 
 namespace corvane::worlds::sim {
@@ -26,9 +26,12 @@ control::Reply restore(control::ControllerApi& desk, control::Request request, c
   Restore plan = planned.value_or(Restore{});
   plan.patch.purpose = std::get<control::Patch>(request.action).purpose;
   request.action = std::move(plan.patch);
-  ShowThenPatch steps{std::move(request), std::move(plan.edit), desk.show()->version,
-                      planned ? "" : planned.error().message};
-  return submit(desk, steps);
+  FileSteps steps{.request = std::move(request),
+                  .edit = std::move(plan.edit),
+                  .base = desk.show()->version,
+                  .changed_streams = std::move(plan.changed_streams),
+                  .mistake = planned ? "" : planned.error().message};
+  return go_on(desk, steps).reply;
 }
 
 }  // namespace corvane::worlds::sim

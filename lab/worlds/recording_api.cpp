@@ -7,7 +7,7 @@
 #include "control/plant.hpp"
 #include "control/table/settings.hpp"
 #include "media/description.hpp"
-#include "patch_files/show_then_patch.hpp"
+#include "patch_files/file_steps.hpp"
 #include "show/box_names.hpp"
 #include "show/document.hpp"
 #include "show/revise.hpp"

@@ -28,6 +28,7 @@ class RecordingApi final : public control::ControllerApi {
   Result<std::vector<control::Loss>> losses(const control::ApplyShow& apply) const override {
     return desk_.losses(apply);
   }
+  std::vector<control::Progress> pending_removals() const override { return desk_.pending_removals(); }
   std::vector<control::Fork> forks() const override { return desk_.forks(); }
   control::Ticket ticket() const override { return desk_.ticket(); }
   bool may_have_old_show() const override { return desk_.may_have_old_show(); }

@@ -7,7 +7,6 @@
 #include "api/transport.hpp"
 #include "api/views.hpp"
 #include "api/zone_limit.hpp"
-#include "control/limits.hpp"
 #include "control/table/settings.hpp"
 #include "show/names.hpp"
 
@@ -17,9 +16,6 @@ namespace {
 using control::Outcome;
 using control::Reply;
 
-constexpr std::uint64_t kUsualWaitMs = 2'000;
-constexpr std::uint64_t kLongestWaitMs = 60'000;
-
 /// A client that does not wait for outcomes is still to be told of its mistake, which takes three commits to save.
 constexpr Duration kLeastWaitForRefusal = 300ms;
 
@@ -27,11 +23,8 @@ constexpr Duration kLeastWaitForRefusal = 300ms;
 constexpr Duration kLeastWaitForStore = 300ms;
 constexpr Duration kBetweenLooksAtStore = 2ms;
 
-/// The refusal of a reused id is told only to a retry, and only a retry starts a patch that was held.
+/// The refusal of a reused id is told only to a retry.
 constexpr Duration kBetweenRetries = 20ms;
-
-/// In pauses between the parts of one restore. Its reading begins again whenever the show changes.
-constexpr Duration kLongestReading = 120s;
 
 /// Fewer than the server has connections. One more, and the oldest is answered at once: its client may well have gone.
 constexpr std::size_t kMostHeld = 384;
@@ -59,10 +52,6 @@ std::string with_suggestion(const show::Show& show, const std::string& reason) {
     if (node.outputs > 0) receivers.push_back(node.name);
   }
   return kind.ends_with("device") ? reason + "; " + show::suggestion(unknown, receivers) : reason;
-}
-
-Duration wait_of(const Call& call, std::uint64_t usual_ms) {
-  return static_cast<std::int64_t>(call.number("wait_ms", usual_ms, kLongestWaitMs)) * 1ms;
 }
 
 Urgency urgency_of(const control::Request& request) {
@@ -97,11 +86,9 @@ class Changes {
 
   void submit_with(const Call& call, const std::function<Reply(control::ControllerApi&)>& submission,
                    Urgency urgency = Urgency::usual, Duration waited = {}) {
-    const auto use = [=, this, wait = wait_of(call, kUsualWaitMs)](const Reply& reply) {
-      if (reply.reason == control::kBeingRead && waited < kLongestReading)
-        return service_.server->after(1ms, [=, this] { submit_with(call, submission, urgency, waited + 1ms); });
+    const auto use = [=, this, wait = wait_of(call)](const Reply& reply) {
       const Duration patience = reply.order == 0 ? std::max(wait, kLeastWaitForRefusal) : wait;
-      const bool needs_retry = reply.refusal == control::Refusal::id_reused || reply.reason.starts_with(control::kHeld);
+      const bool needs_retry = reply.refusal == control::Refusal::id_reused;
       if (reply.outcome != Outcome::unavailable || !needs_retry || waited >= patience)
         return answer_or_hold(call, reply, patience);
       service_.server->after(kBetweenRetries,
@@ -118,6 +105,11 @@ class Changes {
           if (reply) return answer_or_hold(call, *reply, wait, waited);
           call.refuse(unknown, fmt::format("the log has no request \"{:.64}\"; it is safe to send it again", id));
         });
+  }
+
+  void answer_now(const Call& call, const Reply& reply, const Json& rest) {
+    reply.outcome == Outcome::pending&& reply.order > 0 ? answer_once_stored(call, reply, {}, rest)
+                                                        : answer(call, reply, rest);
   }
 
   void hear(const control::Event& event) {
@@ -169,23 +161,25 @@ class Changes {
     });
   }
 
-  void answer(const Call& call, Reply reply) const {
+  void answer(const Call& call, Reply reply, const Json& rest = Json::object()) const {
     if (reply.refusal == control::Refusal::unknown_name) reply.reason = with_suggestion(service_.listed, reply.reason);
     Json view = view_of(reply);
+    view.update(rest);
     const int status = status_of(reply);
     if (status >= 400) view["error"] = reply.reason;
     call.answer(view, status);
   }
 
-  void answer_once_stored(const Call& call, const Reply& pending, Duration waited) {
+  void answer_once_stored(const Call& call, const Reply& pending, Duration waited, const Json& rest = Json::object()) {
     const auto use = [=, this](bool is_stored) {
-      if (is_stored) return answer(call, pending);
+      if (is_stored) return answer(call, pending, rest);
       if (waited < kLeastWaitForStore)
-        return service_.server->after(kBetweenLooksAtStore,
-                                      [=, this] { answer_once_stored(call, pending, waited + kBetweenLooksAtStore); });
+        return service_.server->after(kBetweenLooksAtStore, [=, this] {
+          answer_once_stored(call, pending, waited + kBetweenLooksAtStore, rest);
+        });
       Reply unsaved = pending;
       unsaved.reason += "; the store does not have it yet, so it would be lost with the controller";
-      answer(call, unsaved);
+      answer(call, unsaved, rest);
     };
     service_.hatch.ask([id = pending.id](control::ControllerApi& desk) { return desk.has_stored(id); }, use);
   }
@@ -211,9 +205,15 @@ class Changes {
 
 }  // namespace
 
+Duration wait_of(const Call& call, std::uint64_t usual_ms) {
+  constexpr std::uint64_t kLongestWaitMs = 60'000;
+  return static_cast<std::int64_t>(call.number("wait_ms", usual_ms, kLongestWaitMs)) * 1ms;
+}
+
 void serve_changes(Service& service) {
   const auto changes = std::make_shared<Changes>(service);
   service.submit = [changes](const Call& call, const auto& submission) { changes->submit_with(call, submission); };
+  service.send_reply = std::bind_front(&Changes::answer_now, changes);
   const auto add = [&](const char* method, const char* path, auto* read, Role needs = Role::operator_) {
     const auto serve = [&service, changes, read](const Call& call, std::string_view body) {
       if (body.size() <= kLongestQuickBody) return changes->submit(call, read(call, body));

@@ -1,14 +1,23 @@
 #include "api/file_change.hpp"
 
 #include "api/base64.hpp"
-#include "api/second_steps.hpp"
 #include "api/views.hpp"
-#include "patch_files/show_then_patch.hpp"
+#include "control/limits.hpp"
+#include "patch_files/file_steps.hpp"
 
 namespace corvane::api {
 namespace {
 
-using patch_files::ShowThenPatch;
+using control::Outcome;
+using patch_files::FileSteps;
+using Clock = std::chrono::steady_clock;
+
+/// Unless the call gives a `wait_ms`. Nothing goes on once it has been answered, so it allows for a change of latency.
+constexpr std::uint64_t kUsualWaitForStepsMs = 10'000;
+constexpr Duration kLeastWaitForSteps = 300ms;
+constexpr Duration kBetweenTries = 10ms;
+/// The controller reads a large restore in parts, and begins again whenever the show changes.
+constexpr Duration kLongestReading = 120s;
 
 /// What is copied on the controller's thread.
 struct Lists {
@@ -85,6 +94,7 @@ struct Planned {
   Result<FilePlan> plan;
   bool has_own_id = false;
   std::optional<std::string> if_changes{};
+  std::vector<std::string> switched_off{};
 };
 
 std::string digest_of(const std::vector<show::Difference>& changes) {
@@ -93,6 +103,9 @@ std::string digest_of(const std::vector<show::Difference>& changes) {
     text += fmt::format("{} {} {} {}\n", static_cast<int>(it.change), it.kind, it.name, it.detail);
   return fmt::format("{:016x}", control::key_of(text));
 }
+
+/// That of the mutes is apart, since it no longer counts once a restore has begun.
+std::string digest_of(const FilePlan& plan) { return digest_of(plan.changes) + digest_of(plan.changes_of_mutes); }
 
 using Reader = Result<ReadFile> (*)(Object&, const std::string&);
 
@@ -107,23 +120,66 @@ Planned plan(Reader read, const Caller& caller, std::string_view body, const Liv
     planned.has_own_id = object.text("id").has_value();
     planned.if_changes = object.text("if_changes");
     planned.plan = file->plan(plant, is_preview || planned.if_changes).map_error(in_file);
-    std::vector<std::string> switched_off = object.names("switched_off");
-    if (planned.plan && planned.plan->edit) planned.plan->edit->switched_off = std::move(switched_off);
+    planned.switched_off = object.names("switched_off");
   });
   return planned;
 }
 
-ShowThenPatch steps_of(Planned planned) {
+FileSteps steps_of(Planned planned) {
+  constexpr char kStale[] = "the plant has changed since the preview; preview the file again";
   FilePlan plan = planned.plan ? std::move(*planned.plan) : FilePlan{};
   plan.patch.purpose = planned.purpose;
   planned.request.action = std::move(plan.patch);
-  const bool is_stale = planned.if_changes && *planned.if_changes != digest_of(plan.changes);
-  ShowThenPatch steps{std::move(planned.request), std::move(plan.edit), 0,
-                      planned.plan ? "" : planned.plan.error().message,
-                      is_stale ? "the plant has changed since the preview; preview the file again" : ""};
-  steps.falls = std::move(plan.falls);
-  if (steps.edit) steps.encoded = patch_files::encoded(steps.request);
-  return steps;
+  const std::optional<std::string>& shown = planned.if_changes;
+  return {.request = std::move(planned.request),
+          .edit = std::move(plan.edit),
+          .switched_off = std::move(planned.switched_off),
+          .changed_streams = std::move(plan.changed_streams),
+          .unnamed_delays = std::move(plan.unnamed_delays),
+          .mistake = planned.plan ? "" : planned.plan.error().message,
+          .why_not_to_apply = shown && !shown->starts_with(digest_of(plan.changes)) ? kStale : "",
+          .why_not_to_begin = shown && *shown != digest_of(plan) ? kStale : ""};
+}
+
+/// One call, which goes through a file's steps for as long as its client waits.
+struct StepRun {
+  Call call;
+  std::shared_ptr<FileSteps> steps;  ///< for the controller's thread
+  Duration wait_for_outcome;
+  Duration wait_for_steps;
+  Clock::time_point began = Clock::now();
+
+  bool waits_after(const control::Reply& reply) const {
+    const Duration waited = Clock::now() - began;
+    if (reply.outcome == Outcome::pending) return waited < (reply.order > 0 ? wait_for_outcome : wait_for_steps);
+    return reply.outcome == Outcome::unavailable && steps->request.ticket.value_or(reply.ticket) == reply.ticket &&
+           waited < (reply.reason == control::kBeingRead ? kLongestReading : wait_for_steps);
+  }
+};
+
+void run_steps(Service& service, const StepRun& run) {
+  struct Try {
+    control::Reply reply;
+    std::optional<Json> rest_of_answer{};  ///< empty if it is to be tried again
+    Duration took{};
+  };
+  const auto try_once = [run](control::ControllerApi& desk) {
+    const Clock::time_point began = Clock::now();
+    patch_files::StepReply standing = go_on(desk, *run.steps);
+    if (run.waits_after(standing.reply)) return Try{std::move(standing.reply), {}, Clock::now() - began};
+    const std::vector<patch_files::MutedOutputs> muted = mutes_left(desk, *run.steps, standing.reply.outcome);
+    Json rest{{"step", patch_files::kStepWords[static_cast<int>(standing.step)]}, {"muted", Json::array()}};
+    for (const auto& [receiver, outputs] : muted)
+      rest["muted"].push_back({{"receiver", receiver}, {"output", outputs.first + 1}, {"channels", outputs.count}});
+    standing.reply.reason = in_words(standing, muted);
+    return Try{std::move(standing.reply), std::move(rest)};
+  };
+  service.ask_leader(run.call, try_once, [&service, run](const Try& made) {
+    if (made.rest_of_answer) return service.send_reply(run.call, made.reply, *made.rest_of_answer);
+    // A try lists a large plant, and must leave most of the controller's time to others.
+    const Duration pause = made.reply.reason == control::kBeingRead ? 1ms : std::max(kBetweenTries, 4 * made.took);
+    service.server->after(pause, [&service, run] { run_steps(service, run); });
+  });
 }
 
 /// A client sends its whole file again for as long as the request is open, so the last plan is kept for a while.
@@ -133,13 +189,15 @@ class FileChange {
       : service_(service), read_(read), previews_scenes_(previews_scenes) {}
 
   void preview(const Call& call, std::string_view body) {
-    with_plant(service_, call, previews_scenes_, Routes::pending, planner(call, body, true),
-               [call](const Planned& planned, auto) {
-                 if (!planned.plan) return call.refuse(422, planned.plan.error().message);
-                 call.answer({{"changes", view_of(planned.plan->changes)},
-                              {"notes", planned.plan->notes},
-                              {"digest", digest_of(planned.plan->changes)}});
-               });
+    with_plant(
+        service_, call, previews_scenes_, Routes::pending, planner(call, body, true),
+        [call](const Planned& planned, auto) {
+          if (!planned.plan) return call.refuse(422, planned.plan.error().message);
+          std::vector<show::Difference> changes = planned.plan->changes;
+          std::ranges::copy(planned.plan->changes_of_mutes, std::back_inserter(changes));
+          call.answer(
+              {{"changes", view_of(changes)}, {"notes", planned.plan->notes}, {"digest", digest_of(*planned.plan)}});
+        });
   }
 
   void carry_out(const Call& call, std::string_view body) {
@@ -149,7 +207,7 @@ class FileChange {
       Planned planned = make_plan(plant);
       // What is judged by the live patch must be judged again at each try.
       const bool may_keep = planned.has_own_id && planned.plan && !planned.if_changes;
-      return std::pair(std::make_shared<ShowThenPatch>(steps_of(std::move(planned))), may_keep);
+      return std::pair(std::make_shared<FileSteps>(steps_of(std::move(planned))), may_keep);
     };
     with_plant(service_, call, previews_scenes_, Routes::pending, work,
                [this, call, sent](const auto& made, control::ShowVersion version) {
@@ -168,12 +226,12 @@ class FileChange {
             is_preview](const LivePlant& plant) { return plan(read, caller, *text, plant, is_preview); };
   }
 
-  void send(const Call& call, const std::shared_ptr<ShowThenPatch>& steps) const {
-    service_.submit(
-        call, [steps, finisher = finisher_](control::ControllerApi& desk) { return finisher->submit(desk, steps); });
+  void send(const Call& call, const std::shared_ptr<FileSteps>& steps) const {
+    run_steps(service_,
+              {call, steps, wait_of(call), std::max(wait_of(call, kUsualWaitForStepsMs), kLeastWaitForSteps)});
   }
 
-  void keep(const Sent& sent, const std::shared_ptr<ShowThenPatch>& steps) {
+  void keep(const Sent& sent, const std::shared_ptr<FileSteps>& steps) {
     last_sent_ = sent;
     last_ = steps;
     service_.server->after(30s, [this, sent] {
@@ -184,9 +242,8 @@ class FileChange {
   Service& service_;
   Reader read_;
   bool previews_scenes_;
-  std::shared_ptr<SecondSteps> finisher_ = std::make_shared<SecondSteps>(service_);
   Sent last_sent_;
-  std::shared_ptr<ShowThenPatch> last_;
+  std::shared_ptr<FileSteps> last_;
 };
 
 }  // namespace

@@ -1,11 +1,11 @@
-// What importing a sheet and restoring a backup share: a preview, and one request that may first edit the show.
+// What importing a sheet and restoring a backup share: a preview, and one call that runs their steps.
 #pragma once
 
 #include "api/request_body.hpp"
 #include "api/service.hpp"
 #include "api/time_of_day.hpp"
 #include "patch_files/restored_show.hpp"
-#include "patch_files/snapshot.hpp"
+#include "patch_files/sheet_patch.hpp"
 
 namespace corvane::api {
 
@@ -51,7 +51,9 @@ struct FilePlan {
   control::Patch patch;
   std::vector<show::Difference> changes;  ///< complete only for a preview
   std::vector<std::string> notes{};
-  std::vector<control::OutputEdit> falls{};  ///< see ShowThenPatch
+  std::vector<show::Difference> changes_of_mutes{};  ///< which are not among `changes`
+  patch_files::ChangedStreams changed_streams{};     ///< this and the next are as in patch_files::FileSteps
+  patch_files::UnnamedDelays unnamed_delays{};
 };
 
 /// A file that has been read, and not yet compared with the plant.

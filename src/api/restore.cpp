@@ -1,8 +1,11 @@
 // The endpoints that back up the plant, and restore it.
 #include "patch_files/restore.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "api/file_change.hpp"
 #include "api/time_of_day.hpp"
+#include "control/codec.hpp"
 #include "patch_files/saved_show.hpp"
 
 namespace corvane::api {
@@ -24,20 +27,26 @@ http::Response backup_file(const LivePlant& plant) {
 Result<FilePlan> plan_restore(const Backup& backup, const LivePlant& plant, bool is_preview) {
   return restore_of(backup, plant.show, plant.heard).and_then([&](patch_files::Restore restore) -> Result<FilePlan> {
     std::vector<show::Difference> of_tables;
-    if (is_preview || !plant.armed_scenes.empty())
-      of_tables = differences(renamed(plant.tables, restore), backup.tables);
+    std::vector<show::Difference> of_mutes;
+    if (is_preview || !plant.armed_scenes.empty()) {
+      const patch_files::Snapshot live = renamed(plant.tables, restore);
+      of_tables = differences_but_mutes(live, backup.tables);
+      of_mutes = differences_of_mutes(live, backup.tables);
+    }
     // The patch would be refused for this, but only after the show had gone back.
     for (const show::Difference& it : of_tables) {
       if (restore.edit && it.kind == "scene" && plant.armed_scenes.contains(it.name))
         return fail("scene \"{}\" is armed by request {}: withdraw that first, or wait until it has switched", it.name,
                     plant.armed_scenes.at(it.name));
     }
-    std::vector<control::OutputEdit> falls = falls_before_edit(plant.tables, backup.tables, restore);
     FilePlan plan{std::move(restore.edit),
                   std::move(restore.patch),
                   std::move(restore.changes_of_show),
                   {fmt::format("It was made at {:.40}.", backup.made)},
-                  std::move(falls)};
+                  std::move(of_mutes),
+                  std::move(restore.changed_streams)};
+    if (!plan.changed_streams.empty())
+      plan.notes.emplace_back("The outputs of a stream that gets another file, input or sender are muted meanwhile.");
     std::ranges::move(of_tables, std::back_inserter(plan.changes));
     std::ranges::move(restore.notes, std::back_inserter(plan.notes));
     for (const std::string& name : backup.unheard)
@@ -55,9 +64,32 @@ Result<ReadFile> read_restore(Object& /*body*/, const std::string& bytes) {
   });
 }
 
+/// Earlier builds stored the patch of a restore or a sheet until its apply was in force. No client was told that it
+/// had been taken.
+void drop_waiting_patches(Service& service) {
+  const auto drop = [](control::ControllerApi& desk) {
+    std::vector<control::Request> dropped;
+    for (const auto& [name, text] : desk.memos()) {
+      if (!name.starts_with("waiting-patch/")) continue;
+      dropped.push_back(control::decode<control::Request>(Blob(text.begin(), text.end())).value_or(control::Request{}));
+      desk.keep_memo(name, std::nullopt);
+    }
+    return dropped;
+  };
+  service.hatch.ask(drop, [](const std::vector<control::Request>& dropped) {
+    for (const control::Request& it : dropped)
+      spdlog::warn("an earlier build left request {} half done ({}); its patch is dropped, so send the file again",
+                   it.id, describe(it));
+  });
+}
+
 }  // namespace
 
 void serve_backups(Service& service) {
+  drop_waiting_patches(service);
+  service.hatch.subscribe([&service](const control::Event& event) {
+    if (std::holds_alternative<control::Leadership>(event)) drop_waiting_patches(service);
+  });
   service.router.add({"GET", "/api/v1/backup", Role::viewer, [&service](const Call& call, std::string_view) {
                         answer_with_file(service, call, true, backup_file);
                       }});

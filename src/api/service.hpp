@@ -123,6 +123,9 @@ class Service {
   using Submission = std::function<control::Reply(control::ControllerApi&)>;
   std::function<void(const Call& call, const Submission& submission)> submit;
 
+  /// Answers as for any request, with the keys of `rest` too. It waits only for the store to have a pending one.
+  std::function<void(const Call& call, const control::Reply& reply, const Json& rest)> send_reply;
+
   /// Adds the time to `entry`.
   std::function<void(const Json& entry)> add_to_show_log;
 
@@ -163,6 +166,9 @@ class Service {
   std::string name_;
   std::function<assembly::StoreNotice()> notice_;
 };
+
+/// For how long the answer to a change may be held. It throws BadRequest.
+Duration wait_of(const Call& call, std::uint64_t usual_ms = 2'000);
 
 // The groups of endpoints. To add one, write such a function and call it in the service's constructor.
 void serve_changes(Service& service);

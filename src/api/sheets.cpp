@@ -12,6 +12,7 @@ Result<FilePlan> plan_import(const patch_files::Sheet& sheet, bool replaces, con
   Result<patch_files::Import> made = import_of(sheet, plant.show, plant.tables, plant.announced, replaces);
   if (!made) return tl::unexpected(made.error());
   FilePlan plan{{}, std::move(made->patch), std::move(made->changes), std::move(made->notes)};
+  plan.unnamed_delays = std::move(made->unnamed_delays);
   for (const std::string& column : sheet.ignored_columns)
     plan.notes.push_back(fmt::format("The column \"{}\" is not read.", column));
   if (made->labels.empty()) return plan;

@@ -83,6 +83,8 @@ struct ListedDevice {
   std::optional<PerLeg<wire::Ipv4>> addresses{};   ///< where it was last heard from
   std::vector<ListedOutput> outputs{};
   std::vector<ListedRoute> outgoing{};  ///< not in `routes`, but its table plays them until a request is through
+  Uid uid = 0;
+  ShowVersion show_version = 0;  ///< that it last said it runs. Zero if it has not been heard
 };
 
 /// The receivers that may hold more than is listed, and then the `keepers`.
@@ -263,6 +265,9 @@ class ControllerApi {
 
   /// The routes for which an apply would be refused at this moment. It changes nothing.
   virtual Result<std::vector<Loss>> losses(const ApplyShow& apply) const = 0;
+
+  /// The receivers that an apply has removed, and that may still be playing.
+  virtual std::vector<Progress> pending_removals() const = 0;
 
   virtual std::vector<Stranger> strangers() const = 0;
   virtual std::vector<Fork> forks() const = 0;

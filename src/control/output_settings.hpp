@@ -21,20 +21,27 @@ enum class Setting : std::uint8_t {
   silence_alarm,   ///< after so many seconds of silence in its feed
   clipping_alarm,  ///< 1 if there is one
   tone,            ///< only in an edit: it is not kept
+
+  // These too are only in edits. Their value is a tag, by which a restore lifts no mute that came after it began.
+  restore_begins,  ///< gives its tag to each output that is muted. A mute or an unmute takes the tag away
+  restore_mutes,   ///< sets OutputSettings::is_restoring, and mutes and tags each output that is not muted
+  restore_ends,    ///< unmutes the outputs that have its tag
 };
 
 inline constexpr std::array kSettingWords = {"mute",          "gain",           "polarity", "lock",
-                                             "silence-alarm", "clipping-alarm", "tone"};
+                                             "silence-alarm", "clipping-alarm", "tone",     "restore-begins",
+                                             "restore-mutes", "restore-ends"};
 inline constexpr std::size_t kKeptSettings = static_cast<std::size_t>(Setting::tone);
 inline constexpr std::int32_t kLongestSilenceSeconds = 3600;
 
 struct OutputSettings {
   std::array<std::int16_t, kKeptSettings> values{};
+  bool is_restoring = false;  ///< a restore has muted it, and has not ended
 
   std::int16_t& operator[](Setting setting) { return values[static_cast<std::size_t>(setting)]; }
   std::int16_t operator[](Setting setting) const { return values[static_cast<std::size_t>(setting)]; }
   media::OutputLevel level() const {
-    return {(*this)[Setting::mute] != 0, (*this)[Setting::polarity] != 0, (*this)[Setting::gain]};
+    return {(*this)[Setting::mute] != 0, (*this)[Setting::polarity] != 0, (*this)[Setting::gain], is_restoring};
   }
   bool operator==(const OutputSettings&) const = default;
 };

@@ -78,7 +78,6 @@ std::uint64_t digest_of_request(Request request) {
   request.who.clear();
   request.ticket.reset();
   request.is_half_done = request.may_have_ended = request.has_new_id = false;
-  request.follows = 0;
   if (request.offset) request.at.reset();
   const auto forget_what_may_differ = [](Edit& edit) {
     if (edit.announced) edit.foreign.reset();
@@ -159,7 +158,7 @@ void supersede_if_refused(Reply& reply) {
   if (reply.outcome != Outcome::refused || reply.refusal == Refusal::id_reused) return;
   reply.outcome = Outcome::superseded;
   reply.refusal = Refusal::none;
-  reply.reason = "the show has been changed, but the patch was refused: " + reply.reason;
+  reply.reason = "an earlier step has been made, and this one was refused: " + reply.reason;
 }
 
 }  // namespace corvane::control

@@ -71,12 +71,6 @@ struct SaveScene {
   std::optional<std::vector<Edit>> routes;  ///< additions to a blank patch; else the live patch is saved
 };
 
-/// Keeps a patch from starting, while an edit of the show goes before it. A retry is answered all the same.
-enum class Hold : std::uint8_t { none, before_checks, after_checks };
-
-/// The reason of a request that is `unavailable` only for its Hold.
-inline constexpr char kHeld[] = "it waits for its edit of the show";
-
 /// Edits, applied in order. Each receiver switches as soon as it can, unless they are to switch `together`.
 struct Patch {
   std::vector<Edit> edits;
@@ -86,7 +80,9 @@ struct Patch {
   bool restores = false;
   std::vector<SaveScene> scenes{};
   std::string purpose{};  ///< for the log. A retry is then known by this alone, since its edits may differ
-  Hold hold = Hold::none;
+
+  /// A retry is answered as usual, and anything else starts nothing: see Reply::would_start().
+  bool is_probe = false;
 
   std::vector<OutputEdit> settings{};  ///< made after `edits`
 };
@@ -188,14 +184,11 @@ struct Request {
   /// From any earlier reply. Under another than the leader's, the request starts nothing, so no late copy can run.
   std::optional<Ticket> ticket{};
 
-  /// The show has been edited for this request already, so it ends as `superseded` where another would be refused.
+  /// An earlier step of its restore or sheet has been made, so it ends as `superseded` where another would be refused.
   bool is_half_done = false;
 
   /// It may have had its outcome already, which a ticket otherwise denies.
   bool may_have_ended = false;
-
-  /// The apply that made it half done. It does not end while a receiver which that removes may be playing.
-  RequestKey follows = 0;
 
   /// The server has made up its id, so no copy of it can be on its way.
   bool has_new_id = false;
@@ -260,6 +253,9 @@ struct Reply {
   std::vector<Progress> receivers;
   std::vector<Loss> losses{};  ///< of an apply that was refused for them
   Ticket ticket = 0;  ///< for the client's next try, or its next request. Zero from a controller that does not lead
+
+  /// The answer to a probe that is no retry, and that need wait for nobody.
+  bool would_start() const { return outcome == Outcome::unavailable && reason.empty(); }
 
   /// Whether `at` is the sample of a cue in the receivers' tables. An apply's is that of its change of latency.
   bool has_cue() const { return at && (receivers.empty() || receivers.front().receiver != Progress::kTheShow); }

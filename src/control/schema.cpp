@@ -119,7 +119,7 @@ CORVANE_FIELDS(Edit, verb, receiver, output, stream, first_channel, channels, de
                if_version);
 CORVANE_FIELDS(OutputEdit, receiver, output, channels, setting, value, tone);
 CORVANE_FIELDS(SaveScene, name, receivers, routes);
-CORVANE_FIELDS(Patch, edits, together, restores, scenes, purpose, hold, settings);
+CORVANE_FIELDS(Patch, edits, together, restores, scenes, purpose, is_probe, settings);
 CORVANE_FIELDS(RecallScene, name, keeps_delays);
 CORVANE_FIELDS(DeleteScene, name);
 CORVANE_FIELDS(Withdraw, request);
@@ -127,8 +127,7 @@ CORVANE_FIELDS(Label, name, index, text, of);
 CORVANE_FIELDS(ApplyShow, file, base, may_remove, purpose, needs_box, switched_off, mistake, if_removals, kind, side,
                labels);
 CORVANE_CHOICES(Action, patch, save_scene, recall_scene, delete_scene, apply_show, withdraw);
-CORVANE_FIELDS(Request, id, who, action, at, emergency, offset, ticket, is_half_done, may_have_ended, follows,
-               has_new_id);
+CORVANE_FIELDS(Request, id, who, action, at, emergency, offset, ticket, is_half_done, may_have_ended, has_new_id);
 CORVANE_FIELDS(Progress, receiver, outcome, reason, version, from, late, outputs);
 CORVANE_FIELDS(Loss, receiver, output, channels, stream, scene, armed, why);
 CORVANE_FIELDS(Reply, id, outcome, refusal, reason, order, at, receivers, losses, ticket);
@@ -137,7 +136,7 @@ CORVANE_FIELDS(Reply, id, outcome, refusal, reason, order, at, receivers, losses
 
 CORVANE_FIELDS(ReceiverOutputs, receiver, outputs);
 CORVANE_FIELDS(RequestLog::Entry, reply, time, who, what, digest, patched, patched_at, receivers, awaits_all, recalls,
-               withdraws, is_half_done, follows, awaits_keepers, may_have_run);
+               withdraws, is_half_done, awaits_keepers, may_have_run);
 
 // ---- What is sent, stored or digested as a whole
 

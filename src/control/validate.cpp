@@ -98,7 +98,7 @@ bool makes_sense(const Keyring& ring) { return !ring.generations.empty(); }
 
 bool makes_sense(Refusal refusal) { return refusal <= Refusal::locked; }
 
-bool makes_sense(Setting setting) { return setting <= Setting::tone; }
+bool makes_sense(Setting setting) { return setting <= Setting::restore_ends; }
 
 bool makes_sense(const NodeSettings& settings) {
   const timing::Settings& timing = settings.timing;

@@ -6,6 +6,7 @@
 namespace corvane::patch_files {
 namespace {
 
+using control::Setting;
 using control::Verb;
 
 control::Patch restoring_patch(Snapshot tables) {
@@ -15,14 +16,17 @@ control::Patch restoring_patch(Snapshot tables) {
     for (std::size_t each = 0; each < control::kKeptSettings; ++each) {
       for (std::size_t output = 0; output < outputs.size(); ++output) {
         const int value = outputs[output].settings.values[each];
+        // Only the receiver knows which of its mutes were given after the restore began.
+        if (static_cast<Setting>(each) == Setting::mute && value == 0) continue;
         if (output > 0 && value == outputs[output - 1].settings.values[each]) {
           ++*patch.settings.back().channels;
         } else {
           patch.settings.push_back(
-              {receiver, static_cast<media::OutputId>(output), 1, static_cast<control::Setting>(each), value});
+              {receiver, static_cast<media::OutputId>(output), 1, static_cast<Setting>(each), value});
         }
       }
     }
+    patch.settings.push_back({receiver, 0, {}, Setting::restore_ends});
   }
   for (const auto& [output, feed] : feeds_in(tables)) {
     if (!feed.source.stream.empty()) continue;
@@ -45,6 +49,7 @@ Result<Restore> restore_of(const Backup& backup, const show::Show& running, cons
       .and_then([&](show::Show saved) { return restored_show(running, std::move(saved), heard); })
       .map([&](RestoredShow show) {
         Restore restore{{}, restoring_patch(backup.tables), std::move(show.changes), std::move(show.notes)};
+        restore.changed_streams = std::move(show.changed_streams);
         if (show.file) restore.edit = {.file = to_document(*show.file)};
         return restore;
       });
@@ -86,40 +91,6 @@ Snapshot renamed(Snapshot live, const Restore& restore) {
     std::ranges::for_each(scene.routes.value(), rename);
   }
   return live;
-}
-
-std::vector<control::OutputEdit> falls_before_edit(const Snapshot& live, const Snapshot& saved,
-                                                   const Restore& restore) {
-  using control::Setting;
-  std::set<std::string> changed;
-  for (const show::Difference& it : restore.changes_of_show) {
-    if (it.change == show::Change::change && it.kind == "stream") changed.insert(it.name);
-  }
-  if (changed.empty()) return {};
-  Snapshot present{{}, live.routes, {}};
-  std::ranges::copy(live.outgoing, std::back_inserter(present.routes));
-  const Snapshot next = renamed(present, restore);
-  std::map<OutputName, std::string> saved_receivers;
-  for (std::size_t each = 0; each < next.routes.size(); ++each) {
-    const control::Edit& route = next.routes[each];
-    if (!changed.contains(route.stream) || !saved.outputs.contains(route.receiver)) continue;
-    for (int channel = 0; channel < route.channels; ++channel)
-      saved_receivers[{present.routes[each].receiver, route.output + channel}] = route.receiver;
-  }
-  std::vector<control::OutputEdit> falls;
-  for (const auto& [name, saved_receiver] : saved_receivers) {
-    const auto& [receiver, output] = name;
-    const auto own = live.outputs.find(receiver);
-    const std::vector<control::ListedOutput>& wanted = saved.outputs.at(saved_receiver);
-    if (own == live.outputs.end() || output >= std::min(own->second.size(), wanted.size())) continue;
-    const control::OutputSettings& from = own->second[output].settings;
-    const control::OutputSettings& to = wanted[output].settings;
-    if (to[Setting::mute] > from[Setting::mute]) falls.push_back({receiver, output, 1, Setting::mute, 1});
-    // A lock would refuse the whole request.
-    if (to[Setting::gain] < from[Setting::gain] && from[Setting::lock] == 0)
-      falls.push_back({receiver, output, 1, Setting::gain, to[Setting::gain]});
-  }
-  return falls;
 }
 
 }  // namespace corvane::patch_files

@@ -1,4 +1,4 @@
-// The two requests that a restore is made of: one for the show, if that differs, and one for the receivers' tables.
+// What a restore asks for: an edit of the show, if that differs, and a patch for the receivers' tables.
 #pragma once
 
 #include "patch_files/backup_file.hpp"
@@ -13,6 +13,7 @@ struct Restore {
   control::Patch patch;
   std::vector<show::Difference> changes_of_show;
   std::vector<std::string> notes{};
+  ChangedStreams changed_streams{};
 };
 
 Result<Restore> restore_of(const Backup& backup, const show::Show& running, const HeardBoxes& heard);
@@ -22,8 +23,5 @@ Result<std::string> write_and_read_back(const Backup& backup, const show::Show& 
 
 /// The live tables under the names that `restore` gives their receivers and streams back.
 Snapshot renamed(Snapshot live, const Restore& restore);
-
-/// The `saved` mutes and lower gains of the outputs whose stream the edit changes, under the receivers' present names.
-std::vector<control::OutputEdit> falls_before_edit(const Snapshot& live, const Snapshot& saved, const Restore& restore);
 
 }  // namespace corvane::patch_files

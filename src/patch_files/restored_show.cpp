@@ -1,6 +1,7 @@
 #include "patch_files/restored_show.hpp"
 
 #include "show/box_names.hpp"
+#include "show/card_inputs.hpp"
 #include "show/identity.hpp"
 #include "show/labels.hpp"
 #include "show/revise.hpp"
@@ -61,6 +62,22 @@ bool have_other_file_labels(const std::vector<Thing>& running, const std::vector
   return std::ranges::mismatch(running, next, {}, in_file, in_file).in1 != running.end();
 }
 
+/// `next` has the positions of `running`. A stream that only gains or loses channels sounds the same on the others.
+ChangedStreams streams_with_other_sound(const Show& running, const Show& next) {
+  const std::vector<show::CardInputs> before = card_inputs_of(running);
+  const std::vector<show::CardInputs> after = card_inputs_of(next);
+  ChangedStreams changed;
+  for (std::size_t each = 0; each < running.streams.size(); ++each) {
+    const Stream& now = running.streams[each];
+    const Stream& saved = next.streams[each];
+    if (now.removed || saved.removed || !std::holds_alternative<media::AudioFormat>(now.media.format)) continue;
+    const auto [old, other] = std::ranges::mismatch(before[each], after[each]);
+    if (now.sender != saved.sender || now.wav != saved.wav || (old != before[each].end() && other != after[each].end()))
+      changed[now.media.id] = now.sender;
+  }
+  return changed;
+}
+
 class ShowRestorer {
  public:
   ShowRestorer(const Show& running, Show saved) : running_(running), saved_(std::move(saved)) {}
@@ -75,7 +92,8 @@ class ShowRestorer {
       next = revise(running_, saved_);
     }
     if (!next) return tl::unexpected(next.error());
-    RestoredShow restored{{}, differences(running_, *next), std::move(notes_)};
+    RestoredShow restored{
+        {}, differences(running_, *next), std::move(notes_), streams_with_other_sound(running_, *next)};
     mark_file_routes(restored.changes);
     if (!restored.changes.empty() || have_other_file_labels(running_.nodes, next->nodes) ||
         have_other_file_labels(running_.streams, next->streams))

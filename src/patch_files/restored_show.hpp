@@ -1,6 +1,7 @@
 // Makes a saved show into the next version of the running one. Ids, groups, votes and later spares stay the plant's.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "control/controller_api.hpp"
@@ -16,10 +17,14 @@ struct HeardBoxes {
 
 HeardBoxes boxes_heard_by(const control::ControllerApi& desk);
 
+/// The running streams that get another file, input or sender, each with its present sender.
+using ChangedStreams = std::map<StreamId, NodeId>;
+
 struct RestoredShow {
   std::optional<show::Show> file;  ///< to apply. Empty if the show is as it was
   std::vector<show::Difference> changes;
   std::vector<std::string> notes;  ///< for people: what cannot come back
+  ChangedStreams changed_streams{};
 };
 
 /// `saved` is from show_in().

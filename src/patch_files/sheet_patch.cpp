@@ -78,8 +78,9 @@ class Importer {
     for (const auto& [output, numbered] : rows_) {
       if (!is_locked(numbered.first)) add_edit(numbered.first, made.patch.edits);
     }
-    for (Edit& edit : made.patch.edits) {
-      if (repeats_devices_delay(edit)) edit.delay_samples.reset();
+    for (std::size_t each = 0; each < made.patch.edits.size(); ++each) {
+      Edit& edit = made.patch.edits[each];
+      if (repeats_devices_delay(edit)) made.unnamed_delays[each] = std::exchange(edit.delay_samples, {}).value();
     }
     // A request needs a receiver, so a sheet of locked outputs alone asks for what is so already.
     if (const SheetRow& first = rows_.begin()->second.first; made.patch.edits.empty())
@@ -262,6 +263,25 @@ Result<Import> import_of(const Sheet& sheet, const show::Show& show, const Snaps
       return fail("row {}: {}", sheet.numbers[each], taken.error().message);
   }
   return (replaces ? importer.silence_the_rest() : Result<>()).map([&] { return std::move(importer).finish(); });
+}
+
+void name_changed_delays(control::Patch& patch, const UnnamedDelays& delays,
+                         const std::vector<control::ListedDevice>& devices) {
+  std::map<std::string_view, const control::ListedDevice*> named;
+  for (const control::ListedDevice& device : devices) named[device.name] = &device;
+  for (const auto& [index, delay] : delays) {
+    Edit& edit = patch.edits[index];
+    const control::Span outputs{edit.output, edit.channels.value()};
+    const control::ListedDevice* device = named[edit.receiver];
+    const auto has_it = [wanted = delay](const control::ListedOutput& it) { return it.delay_samples == wanted; };
+    const auto sets_any = [&](const control::ListedCue& cue) {
+      return std::ranges::any_of(cue.change.cleared, [&](control::Span it) { return it.overlaps(outputs); });
+    };
+    if (!device || device->may_have_more || outputs.end() > std::ssize(device->outputs) ||
+        !std::ranges::all_of(std::span(device->outputs).subspan(outputs.first, outputs.count), has_it) ||
+        std::ranges::any_of(device->cues, sets_any))
+      edit.delay_samples = delay;
+  }
 }
 
 }  // namespace corvane::patch_files

@@ -53,7 +53,7 @@ OutputFeed feed_at(const OutputFeeds& feeds, const OutputName& output) {
   return found == feeds.end() ? OutputFeed{} : found->second;
 }
 
-void compare_settings(const Snapshot& before, const Snapshot& after, std::vector<Difference>& found) {
+void compare_settings(const Snapshot& before, const Snapshot& after, bool of_mutes, std::vector<Difference>& found) {
   for (const auto& [receiver, outputs] : after.outputs) {
     auto earlier =
         before.outputs.contains(receiver) ? before.outputs.at(receiver) : std::vector<control::ListedOutput>{};
@@ -63,7 +63,7 @@ void compare_settings(const Snapshot& before, const Snapshot& after, std::vector
       for (std::size_t each = 0; each < control::kKeptSettings; ++each) {
         const auto setting = static_cast<Setting>(each);
         const int from = earlier[output].settings[setting];
-        if (const int to = outputs[output].settings[setting]; to != from)
+        if (const int to = outputs[output].settings[setting]; to != from && (setting == Setting::mute) == of_mutes)
           changes.push_back(fmt::format("{} from {} to {}", control::kSettingWords[each], in_words(setting, from),
                                         in_words(setting, to)));
       }
@@ -214,8 +214,20 @@ std::vector<Difference> changes_of_routes(const Snapshot& live,
 }
 
 std::vector<Difference> differences(const Snapshot& before, const Snapshot& after) {
+  std::vector<Difference> found = differences_but_mutes(before, after);
+  compare_settings(before, after, /*of_mutes=*/true, found);
+  return found;
+}
+
+std::vector<Difference> differences_of_mutes(const Snapshot& before, const Snapshot& after) {
+  std::vector<Difference> found;
+  compare_settings(before, after, /*of_mutes=*/true, found);
+  return found;
+}
+
+std::vector<Difference> differences_but_mutes(const Snapshot& before, const Snapshot& after) {
   std::vector<Difference> found = changes_of_routes(before, [&](const OutputFeeds&) { return feeds_in(after); });
-  compare_settings(before, after, found);
+  compare_settings(before, after, /*of_mutes=*/false, found);
   compare_scenes(before, after, found);
   return found;
 }

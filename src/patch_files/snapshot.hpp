@@ -62,6 +62,10 @@ std::vector<show::Difference> changes_of_routes(const Snapshot& live,
 /// Of routes, outputs' settings and scenes.
 std::vector<show::Difference> differences(const Snapshot& before, const Snapshot& after);
 
+/// The same in two parts, since a restore that is under way changes mutes.
+std::vector<show::Difference> differences_but_mutes(const Snapshot& before, const Snapshot& after);
+std::vector<show::Difference> differences_of_mutes(const Snapshot& before, const Snapshot& after);
+
 /// From the live patch to the routes of `next`, which revise() has made, where an apply would leave the live patch be.
 std::vector<show::Difference> differences_left_by_apply(const show::Show& running, const show::Show& next,
                                                         const std::vector<control::ListedDevice>& devices);

@@ -33,6 +33,13 @@ def test_a_restore_that_does_not_bring_a_scene_back(tmp_path):
     assert_caught(receiver_of_another_night(tmp_path, asked, played, [(6, 6)]), "click had not begun")
 
 
+def test_a_restore_that_does_not_lift_an_earlier_mute(tmp_path):
+    forged = night(tmp_path, crew(4, "back-up"), crew(5, "set-outputs", ', node = "amp", output = 1, muted = true'), crew(8, "restore"))
+    for level in forged.find("amp", "level", 8, 10):
+        forged.records("amp").remove(level)
+    assert_caught(forged, "was muted, unlike its table")
+
+
 def test_a_restore_takes_a_backup_source_away_though_a_version_of_the_show_comes_before_its_sample(tmp_path):
     source = crew(5, "backup-route", ', node = "amp", stream = "dj"')
     night(tmp_path, crew(4, "back-up"), source, crew(8, "restore"), crew(8.05, "label"))

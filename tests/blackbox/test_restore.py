@@ -51,17 +51,6 @@ def state(api):
     return api.get("/routes"), api.get("/outputs"), scenes, labels(api), show["devices"], show["streams"]
 
 
-def leave_half_done(api, output):
-    """Sends a sheet until its label has been taken, and no more."""
-    sheet = {"id": f"sheet-{output}", "text": f"receiver,output,stream,channel,label\nwedge-1,{output},vocal,1,Drummer\n"}
-
-    def edits():
-        return sum("its labels" in entry["what"] for entry in api.get("/log")["entries"])
-
-    eventually(lambda: api.send("POST", "/sheet?wait_ms=0", sheet) and edits() == output)
-    eventually(lambda: f"wedge-1:{output}" in labels(api))
-
-
 def test_a_previewed_restore_with_scenes_goes_ahead_unless_a_scene_was_saved_since(tmp_path):
     def restore_after(*meanwhile):
         file = {"text": (tmp_path / "backup").read_text()}
@@ -245,23 +234,60 @@ def test_a_restore_across_a_rename_previews_only_that_and_an_armed_scene_stops_a
         assert "later" in ask(plant, "scene", "list") and api.routes("slim")
 
 
-def test_an_import_whose_client_has_gone_gets_its_routes_as_well_as_its_labels(tmp_path):
-    with patchable(tmp_path) as (plant, api):
-        plant.fault("power-off", "node=wedge-3")
-        leave_half_done(api, 1)
-        eventually(lambda: playing(plant, "wedge-1"))
+def stop_at_the_apply(plant, api, path, body):
+    """Sends a file as its keepers go out of reach, until its apply has been taken. Returns the answer."""
+    plant.fault("cut", "node=gm-{1..2}", "traffic=control", "for=4s")
+
+    def send():
+        answer = api.send("POST", path + "?wait_ms=0", body)
+        assert answer.status == 503, answer.body
+        return answer.json.get("step") == "apply" and answer.json
+
+    return eventually(send)
 
 
-def test_so_does_one_whose_controller_dies_too(tmp_path):
-    with patchable(tmp_path) as (plant, api):
-        for output in range(1, 9):
-            # The edit waits some seconds for a box that has just gone.
-            plant.fault("power-off", "node=wedge-3")
-            leave_half_done(api, output)
-            plant.fault("power-off", "node=control")
-            plant.fault("power-on", "node={control,wedge-3}")
-            ask(plant, "route", "add", "vocal", f"wedge-3:{output}")
-            eventually(lambda: ("wedge-1", output, "vocal") in api.routes())
+def finish(api, path, body):
+    return eventually(lambda: (answer := api.send("POST", path, body)).status not in (202, 503) and answer.json)
+
+
+@contextlib.contextmanager
+def with_two_grandmasters(folder):
+    text = show_file(folder).read_text().replace('"gm"', '"gm-{1..2}"')
+    with running("up", as_file(text, folder / "show.toml"), "--disks", folder / "disks") as plant:
+        api = apis_of(plant)["control"]
+        eventually(api.is_settled)
+        yield plant, api
+
+
+def test_an_import_that_has_stopped_names_its_step_and_goes_on_with_the_delay_of_its_row(tmp_path):
+    sheet = {"id": "sheet", "text": "receiver,output,stream,channel,delay,label\nwedge-1,1,vocal,1,0,Drummer\n"}
+    with with_two_grandmasters(tmp_path) as (plant, api):
+        assert "stopped at its apply step" in stop_at_the_apply(plant, api, "/sheet", sheet)["error"]
+        api.acknowledged(add("keys", "wedge-1", delay_samples=2415))
+        assert finish(api, "/sheet", sheet)["outcome"] == "acknowledged"
+        route = api.get("/routes?receiver=wedge-1")["routes"][0]
+        assert (route["stream"], route["delay_samples"], labels(api)) == ("vocal", 0, {"wedge-1:1": "Drummer"})
+
+
+def test_a_previewed_restore_that_has_stopped_lists_its_mutes_and_keeps_a_later_one(tmp_path):
+    def muted():
+        return {(it["receiver"], it["output"]) for it in api.get("/outputs")["outputs"] if it["muted"]}
+
+    with with_two_grandmasters(tmp_path) as (plant, api):
+        ask(plant, "backup", tmp_path / "backup")
+        streams = '["vocal", "keys", "drums"], from = "box", channels = [1, 2, 8] }, { name = "main", from = "wedge-2", channels = 2'
+        later = re.sub(r'\["main", "vocal".*8\]', streams, (tmp_path / "show.toml").read_text())
+        ask(plant, "show", "apply", as_file(later, tmp_path / "later.toml"))
+        ask(plant, "output", "mute", "wedge-1:1")
+        body = {"text": (tmp_path / "backup").read_text()}
+        body |= {"id": "back", "if_changes": api.send("POST", "/restore/preview", body).json["digest"]}
+
+        stopped = stop_at_the_apply(plant, api, "/restore", body)
+        assert stopped["muted"] == [{"receiver": "array", "output": 1, "channels": 2}] and "left muted: array:1-2" in stopped["error"]
+        assert muted() == {("array", 1), ("array", 2), ("wedge-1", 1)}
+        ask(plant, "output", "mute", "array:2")
+        done = finish(api, "/restore", body)
+        assert (done["outcome"], done["reason"], muted()) == ("acknowledged", "left muted: array:2", {("array", 2)})
 
 
 def test_a_sheet_that_is_sent_again_under_its_id_lists_no_change_that_it_will_not_make(tmp_path):

@@ -7,7 +7,7 @@ import sqlite3
 
 import pytest
 from live import eventually, running
-from patching import apis_of, playing
+from patching import apis_of, labels, playing
 from product import REPOSITORY
 
 SAMPLES = REPOSITORY / "tests" / "samples"
@@ -48,6 +48,24 @@ def test_either_recorded_copy_alone_brings_back_the_routes_and_the_scene(tmp_pat
         api = apis_of(plant)["control"]
         eventually(lambda: api.is_settled() and playing(plant) == SAVED)
         assert {(r["receiver"], r["output"], r["stream"]) for r in api.get("/scenes/house")["routes"]} == SAVED
+
+
+@pytest.mark.rig
+def test_a_patch_that_waited_in_the_store_for_its_apply_is_dropped_and_logged(tmp_path):
+    def waiting():
+        return [key for key, *_ in records_in(tmp_path / "control.db") if "waiting-patch/" in str(key)]
+
+    shutil.copy(SAMPLES / "half-done-sheet/control.db", tmp_path)
+    assert waiting()
+    with plant_on(tmp_path) as plant:
+        api = apis_of(plant)["control"]
+        eventually(lambda: api.is_settled() and labels(api) == {"amp:3": "Drummer"})
+        assert api.routes() == {("amp", 1, "main")}
+        again = {"id": "sheet", "text": (SAMPLES / "half-done-sheet/sheet.csv").read_text()}
+        eventually(lambda: api.send("POST", "/sheet", again).status == 200)
+        assert api.routes() == SAVED
+        said = "".join(map(str, plant.interrupt()))
+    assert "left request sheet half done" in said and not waiting()
 
 
 @pytest.mark.rig

@@ -4,7 +4,6 @@ import pytest
 from live import eventually, running
 from patching import add, apis_of, ask, labels, patchable, show_file
 from product import as_file
-from test_successor_clients import is_open, should
 
 pytestmark = pytest.mark.rig
 
@@ -24,7 +23,6 @@ def test_labels_streams_and_sheets_go_on_without_keepers_that_are_named_as_off(t
         assert labels(api) == {"main:1": "Left", "wedge-3:1": "Drummer"}
 
 
-@is_open
 def test_a_restore_that_is_run_again_goes_on_without_a_removed_rack_that_is_named_as_off(tmp_path):
     hired = '{ name = "hired", kind = "amplifier", switch = "core", outputs = 2, voter = false, keeper = false },\n  { name = "thin"'
     wider = as_file(show_file(tmp_path).read_text().replace('{ name = "thin"', hired), tmp_path / "wider.toml")
@@ -43,4 +41,4 @@ def test_a_restore_that_is_run_again_goes_on_without_a_removed_rack_that_is_name
 
         assert eventually(lambda: restore("--id", "first")).returncode != 0
         again = eventually(lambda: restore("--id", "again", "--switched-off", "hired"))
-        should(again.returncode == 0, again)
+        assert again.returncode == 0, again

@@ -1,7 +1,6 @@
 // What a restore makes of votes, boxes, WAV files and earlier backups, and how it ends if it is left half done.
 #include "assembly/timing_settings.hpp"
 #include "patch_files/running_plant.hpp"
-#include "patch_files/waiting_patches.hpp"
 #include "show/boxes.hpp"
 #include "show/labels.hpp"
 #include "show/revise.hpp"
@@ -193,14 +192,14 @@ TEST(ARestore, MayHoldMoreEditsThanAClientsRequest) {
   for (auto& [receiver, outputs] : backup.tables.outputs) {
     for (std::size_t output = 0; output < outputs.size(); output += 2) outputs[output] = {{{0, -300}}, 7};
   }
-  ShowThenPatch steps = plant.steps_to_restore(backup);
+  FileSteps steps = plant.steps_to_restore(backup);
+  steps.request.ticket = plant.desk().ticket();
   const Patch& patch = std::get<Patch>(steps.request.action);
   ASSERT_GT(std::min(patch.edits.size(), patch.settings.size()), control::kMostEdits);
-  const control::Reply reply = submit(plant.desk(), steps);
+  const control::Reply reply = go_on(plant.desk(), steps).reply;
   EXPECT_GT(reply.order, 0) << reply.reason;
 }
 
-/// A sheet whose label has been taken, and whose patch has not.
 TEST(ARestore, OnBlankBoxesKnowsThatALabelIsTheCrewsThoughTheFileHasItToo) {
   const std::array kick{control::Label{"mics", 0, "Kick"}};
   const show::Show file_with_it =
@@ -241,63 +240,42 @@ TEST(ARestore, BringsBackWhichRenamesOfTheCrewsFileHaveBeenUsed) {
   }
 }
 
-TEST(ARestore, IsPendingWhileARackThatItRemovesMayPlayOn) {
-  RunningPlant plant(parsed(std::string(kGig).insert(
+class ARestoreThatRemovesAnUnheardRack : public testing::Test {
+ protected:
+  ARestoreThatRemovesAnUnheardRack() {
+    must_take(plant.ask(Patch{{{Verb::add, "guest", 0, "mix"}}}));
+    plant.model.node(0).cut = {true, true};
+    plant.model.run_for(5s);
+  }
+
+  void expect_to_wait(FileSteps& steps) {
+    EXPECT_THAT(plant.run(steps).reason, HasSubstr("guest: it may play on"));
+    const StepReply waiting = go_on(plant.desk(), steps);
+    EXPECT_EQ(std::pair(waiting.step, waiting.reply.outcome), std::pair(Step::apply, Outcome::unavailable));
+  }
+
+  RunningPlant plant{parsed(std::string(kGig).insert(
       kGig.find(R"({ name = "amp")"),
-      R"({ name = "guest", kind = "amplifier", outputs = 2, voter = false, keeper = false }, )")));
-  ASSERT_THAT(plant.ask(Patch{{{Verb::add, "guest", 0, "mix"}}}), IsAcknowledged());
-  plant.model.node(0).cut = {true, true};
-  plant.model.run_for(5s);
-  const control::Reply waiting = plant.restore(RunningPlant(parsed(kGig)).back_up());
-  EXPECT_EQ(waiting.outcome, Outcome::pending);
-  EXPECT_THAT(waiting.reason, HasSubstr("guest: it may play on"));
+      R"({ name = "guest", kind = "amplifier", outputs = 2, voter = false, keeper = false }, )"))};
+  Backup backup = RunningPlant(parsed(kGig)).back_up();
+  FileSteps first = plant.steps_to_restore(backup);
+};
+
+TEST_F(ARestoreThatRemovesAnUnheardRack, WaitsWhileThatMayPlayOn) {
+  expect_to_wait(first);
   plant.model.controller().reboot();
   plant.model.run_for(5s);
-  EXPECT_EQ(plant.desk().reply(waiting.id).value().outcome, Outcome::pending);
+  expect_to_wait(first);
   plant.model.node(0).cut = {};
-  plant.model.run_for(3s);
-  EXPECT_THAT(plant.desk().reply(waiting.id).value(), IsAcknowledged());
+  EXPECT_THAT(plant.run(first), IsAcknowledged());
 }
 
-TEST(ARestore, ThatIsRunAgainWaitsForTheRackThatTheFirstRemoved) {
-  RunningPlant plant(parsed(std::string(kGig).insert(
-      kGig.find(R"({ name = "amp")"),
-      R"({ name = "guest", kind = "amplifier", outputs = 2, voter = false, keeper = false }, )")));
-  ASSERT_THAT(plant.ask(Patch{{{Verb::add, "guest", 0, "mix"}}}), IsAcknowledged());
-  plant.model.node(0).cut = {true, true};
-  plant.model.run_for(5s);
-  const Backup backup = RunningPlant(parsed(kGig)).back_up();
-  ASSERT_EQ(plant.restore(backup).outcome, Outcome::pending);
-  const control::Reply again = plant.restore(backup);
-  EXPECT_EQ(again.outcome, Outcome::pending);
-  EXPECT_THAT(again.reason, HasSubstr("guest: it may play on"));
-  EXPECT_THAT(plant.ask(control::ApplyShow{.file = to_document(parsed(kGig)), .switched_off = {"guest"}}),
-              IsAcknowledged());
-  plant.model.run_for(1s);
-  EXPECT_THAT(plant.desk().reply(again.id).value(), IsAcknowledged());
-}
-
-TEST(ARestore, ThatIsAbandonedLeavesLaterWorkAtARackThatItRenames) {
-  RunningPlant plant(parsed(std::string(kGig).insert(kGig.find(R"({ name = "desk")"),
-                                                     R"({ name = "desk2", kind = "console", keeper = true }, )")));
-  const Backup backup = plant.back_up();
-  show::Show renamed = plant.show();
-  amp_of(renamed).was = "amp";
-  amp_of(renamed).name = "left";
-  ASSERT_THAT(plant.apply(renamed), IsAcknowledged());
-  for (const NodeId keeper : {NodeId{1}, NodeId{2}}) plant.model.node(keeper).cut = {true, true};
-  WaitingPatches waiting;
-  const auto steps = std::make_shared<ShowThenPatch>(plant.steps_to_restore(backup));
-  ASSERT_THAT(waiting.submit(plant.desk(), steps).reason, HasSubstr("The patch follows"));
-  ASSERT_THAT(plant.ask(Patch{.settings = {{"left", 0, 1, control::Setting::mute, 1}}}), IsAcknowledged());
-  for (int tries = 0; tries < 500 && waiting.go_on(plant.desk()); ++tries) {
-    if (tries == 120) plant.model.node(1).cut = plant.model.node(2).cut = {};
-    plant.model.run_for(50ms);
-  }
-  plant.model.run_for(3s);
-  EXPECT_EQ(plant.desk().reply(steps->request.id).value().outcome, Outcome::superseded);
-  EXPECT_NE(plant.back_up().tables.outputs.at("amp")[0].settings.values,
-            backup.tables.outputs.at("amp")[0].settings.values);
+TEST_F(ARestoreThatRemovesAnUnheardRack, WaitsTooWhenItIsRunAgainUntilTheRackIsNamedAsOff) {
+  expect_to_wait(first);
+  FileSteps again = plant.steps_to_restore(backup);
+  expect_to_wait(again);
+  again.switched_off = {"guest"};
+  EXPECT_THAT(plant.run(again), IsAcknowledged());
 }
 
 TEST(ARestore, DISABLED_PlaysALaterStreamUntilItsRoutesSwitch) {
@@ -344,98 +322,37 @@ TEST(ANewGrandmaster, DISABLED_KeepsTheCrewsLabels) {
   EXPECT_TRUE(is_labelled());
 }
 
-/// Since the backup, `mix` has been given another file, the rack another name, and its four outputs other levels.
-class LoudBackup : public testing::Test {
- protected:
-  using Levels = std::vector<std::pair<int, int>>;  ///< mute and gain
-
-  LoudBackup() {
-    must_take(plant.ask(Patch{.edits = {{Verb::add, "amp", 2, "mics"}},
-                              .settings = {{"amp", 0, 1, Setting::mute, 1}, {"amp", 1, 2, Setting::gain, -6000}}}));
-    backup = plant.back_up();
-    show::Show later = parsed(std::string(kGig).insert(kGig.find("mix.wav"), "soft-"));
-    amp_of(later).was = "amp";
-    amp_of(later).name = "left";
-    must_take(plant.apply(later));
-    must_take(plant.ask(Patch{.settings = {{"left", 0, 4, Setting::gain, -100},
-                                           {"left", 0, 1, Setting::mute, 0},
-                                           {"left", 3, 1, Setting::mute, 1}}}));
-  }
-
-  Levels levels() {
-    const Snapshot tables = snapshot_of(plant.desk().devices());
-    Levels all;
-    for (const control::ListedOutput& output : tables.outputs.begin()->second)
-      all.emplace_back(output.settings[Setting::mute], output.settings[Setting::gain]);
-    return all;
-  }
-
-  RunningPlant plant{parsed(kGig)};
-  Backup backup;
-};
-
-TEST_F(LoudBackup, LowersAChangedStreamsOutputsBeforeTheShowGoesBackAndEndsWithoutItsClient) {
-  WaitingPatches waiting;
-  const auto steps = std::make_shared<ShowThenPatch>(plant.steps_to_restore(backup));
-  waiting.submit(plant.desk(), steps);
-  ASSERT_EQ(plant.desk().show()->version, steps->base);
-  EXPECT_EQ(levels(), (Levels{{1, -100}, {0, -6000}, {0, -100}, {1, -100}}));
-  for (int tries = 0; tries < 500 && waiting.go_on(plant.desk()); ++tries) plant.model.run_for(50ms);
-  plant.model.run_for(1s);
-  EXPECT_THAT(plant.desk().reply(steps->request.id).value(), IsAcknowledged());
-  EXPECT_EQ(levels(), (Levels{{1, 0}, {0, -6000}, {0, -6000}, {0, 0}}));
-}
-
-TEST_F(LoudBackup, LowersNothingIfItsEditIsRefused) {
-  const Levels before = levels();
-  ShowThenPatch steps = plant.steps_to_restore(backup);
-  steps.edit.value().mistake = "it does not fit";
-  EXPECT_EQ(plant.until_final([&] { return submit(plant.desk(), steps); }).outcome, Outcome::refused);
-  EXPECT_EQ(levels(), before);
-}
-
-TEST_F(LoudBackup, DISABLED_LowersALockedGainBeforeTheShowGoesBack) {
-  must_take(plant.ask(Patch{.settings = {{"left", 1, 1, Setting::lock, 1}}}));
-  ShowThenPatch steps = plant.steps_to_restore(backup);
-  bool was_loud = false;
-  plant.model.on_tick = [&] { was_loud |= plant.desk().show()->version != steps.base && levels()[1].second != -6000; };
-  must_take(plant.until_final([&] { return submit(plant.desk(), steps); }));
-  EXPECT_FALSE(was_loud);
-}
-
 TEST(ASheet, ForAPlantThatIsOffIsQueuedWithItsLabels) {
   RunningPlant plant(parsed(kGig));
   for (NodeId id = 0; id < plant.model.controller().id; ++id) plant.model.node(id).power_off();
   plant.model.run_for(5s);
   const show::Show labelled = sound(with_labels(plant.show(), std::array{control::Label{"mics", 0, "Kick"}}));
-  ShowThenPatch steps{{"sheet", "crew", Patch{.edits = {{Verb::add, "amp", 2, "mics"}}, .purpose = "import"}},
-                      {{.file = to_document(labelled), .switched_off = {"*"}}},
-                      plant.desk().show()->version};
-  const control::Reply queued = plant.until_final([&] { return submit(plant.desk(), steps); });
+  FileSteps steps{{"sheet", "crew", Patch{.edits = {{Verb::add, "amp", 2, "mics"}}, .purpose = "import"}},
+                  {{.file = to_document(labelled)}},
+                  plant.desk().show()->version,
+                  {"*"}};
+  steps.request.has_new_id = true;
+  const control::Reply queued = plant.run(steps);
   EXPECT_EQ(queued.outcome, Outcome::pending) << queued.reason;
   for (NodeId id = 0; id < plant.model.controller().id; ++id) plant.model.node(id).power_on();
   plant.model.run_for(5s);
   EXPECT_THAT(plant.desk().reply("sheet").value(), IsAcknowledged());
 }
 
+/// A sheet whose label has been taken, and whose patch has not.
 class HalfDone : public testing::Test {
  protected:
   HalfDone() {
-    EXPECT_EQ(waiting.submit(plant.desk(), std::make_shared<ShowThenPatch>(steps)).outcome, Outcome::unavailable);
+    const StepReply first = go_on(plant.desk(), steps);
+    EXPECT_EQ(std::pair(first.step, first.reply.outcome), std::pair(Step::apply, Outcome::unavailable));
   }
 
   void restart(const std::optional<Contents>& store = {}) {
     plant.model.run_for(1s);
     plant.model.controller().power_off();
     if (store) plant.model.store().contents = *store;
-    waiting = {};
     plant.model.controller().power_on();
     while (!plant.desk().leadership().leading) plant.model.run_for(1ms);
-  }
-  void leave_it() {
-    for (int tries = 0; tries < 500 && waiting.go_on(plant.desk()); ++tries) plant.model.run_for(50ms);
-    plant.model.run_for(1s);
-    EXPECT_THAT(plant.desk().memos(), testing::IsEmpty());
   }
   std::string on_its_output() {
     for (const control::Edit& route : snapshot_of(plant.desk().devices(), {}).routes) {
@@ -450,8 +367,7 @@ class HalfDone : public testing::Test {
 
   RunningPlant plant{parsed(std::string(kGig).insert(kGig.find(R"({ name = "amp")"),
                                                      R"({ name = "wedge", kind = "amplifier", outputs = 2 }, )"))};
-  WaitingPatches waiting;
-  ShowThenPatch steps{
+  FileSteps steps{
       {"sheet", "crew", Patch{.edits = {{Verb::add, "amp", 2, "mics"}}, .purpose = "import"}},
       {{.file = to_document(sound(with_labels(plant.show(), std::array{control::Label{"mics", 0, "Kick"}})))}},
       plant.desk().show()->version};
@@ -460,7 +376,7 @@ class HalfDone : public testing::Test {
 TEST_F(HalfDone, IsSupersededForWhoeverAsksIfItsPatchIsRefused) {
   lock();
   for (const bool loses_store : {false, true, false}) {
-    EXPECT_EQ(plant.until_final([&] { return submit(plant.desk(), steps); }).outcome, Outcome::superseded);
+    EXPECT_EQ(plant.run(steps).outcome, Outcome::superseded);
     EXPECT_EQ(plant.desk().reply("sheet").value().outcome, Outcome::superseded);
     plant.model.controller().power_off();
     if (loses_store) plant.model.store().contents.clear();
@@ -471,7 +387,7 @@ TEST_F(HalfDone, IsSupersededForWhoeverAsksIfItsPatchIsRefused) {
 
 TEST_F(HalfDone, IsInTheLogOnceItIsSuperseded) {
   lock();
-  ASSERT_EQ(plant.until_final([&] { return submit(plant.desk(), steps); }).outcome, Outcome::superseded);
+  ASSERT_EQ(plant.run(steps).outcome, Outcome::superseded);
   const control::LogEntry last = plant.desk().log(0, 100).back();
   EXPECT_EQ(last.id, "sheet");
   EXPECT_EQ(last.outcome, Outcome::superseded);
@@ -483,58 +399,41 @@ TEST_F(HalfDone, HasItsEditLoggedWithWhatThatWaitsForNow) {
   EXPECT_THAT(plant.desk().log(0, 1).at(0).reason, HasSubstr("wedge: the disk is full"));
 }
 
-TEST_F(HalfDone, IsFinishedWithoutItsClient) {
-  leave_it();
-  EXPECT_THAT(plant.desk().reply("sheet").value(), IsAcknowledged());
-}
-
 TEST_F(HalfDone, IsNotHeldUpByAnotherRacksFullDisk) {
   plant.model.node(0).disk.full = true;
-  EXPECT_THAT(plant.until_final([&] { return submit(plant.desk(), steps); }), IsAcknowledged());
-  EXPECT_THAT(look_up_edit(plant.desk(), steps).value().reason, HasSubstr("wedge: the disk is full"));
+  EXPECT_THAT(plant.run(steps), IsAcknowledged());
+  EXPECT_THAT(plant.desk().log(0, 1).at(0).reason, HasSubstr("wedge: the disk is full"));
 }
 
-TEST_F(HalfDone, IsFinishedAfterARestart) {
+TEST_F(HalfDone, StoresNothingAndPatchesNothingUntilItIsSentAgain) {
   restart();
-  leave_it();
-  EXPECT_THAT(plant.desk().reply("sheet").value(), IsAcknowledged());
+  plant.model.run_for(10s);
+  EXPECT_THAT(plant.desk().memos(), testing::IsEmpty());
+  EXPECT_EQ(on_its_output(), "");
+  EXPECT_THAT(plant.run(steps), IsAcknowledged());
   EXPECT_EQ(on_its_output(), "mics");
 }
 
-TEST_F(HalfDone, DISABLED_HasAnOutcomeThoughTheStoreIsLost) {
+TEST_F(HalfDone, GoesOnFromItsPatchThoughTheStoreIsLost) {
   restart(Contents{});
-  plant.model.run_for(3s);
-  leave_it();
-  EXPECT_TRUE(plant.desk().reply("sheet").has_value());
-}
-
-TEST_F(HalfDone, IsFinishedThoughAnotherRackWasPatchedFirst) {
-  ASSERT_THAT(plant.ask(Patch{{{Verb::add, "wedge", 0, "mics", 0, 1}}}), IsAcknowledged());
-  leave_it();
+  EXPECT_THAT(plant.run(steps), IsAcknowledged());
   EXPECT_EQ(on_its_output(), "mics");
+  EXPECT_EQ(plant.desk().show()->version, steps.base + 1);
 }
 
-TEST_F(HalfDone, IsNotFinishedOverSomebodysLaterWorkAndSaysSo) {
-  ASSERT_THAT(plant.ask(Patch{{{Verb::add, "amp", 2, "mix"}}}), IsAcknowledged());
-  restart();
-  leave_it();
-  EXPECT_EQ(on_its_output(), "mix");
-  EXPECT_THAT(plant.desk().reply("sheet").value().reason, testing::HasSubstr("would undo a later change"));
-  EXPECT_EQ(plant.desk().log(0, 100).back().id, "sheet");
-  EXPECT_EQ(submit(plant.desk(), steps).outcome, Outcome::superseded);
+TEST_F(HalfDone, GivesAnOutputTheDelayOfItsRowThoughSomebodyHasSetAnotherMeanwhile) {
+  const auto delay = [&] { return snapshot_of(plant.desk().devices()).outputs.at("amp")[2].delay_samples; };
+  auto& patch = std::get<Patch>(steps.request.action);
+  patch.edits[0].channels = 1;
+  steps.unnamed_delays = {{0, 0}};
+  name_changed_delays(patch, steps.unnamed_delays, plant.desk().devices());
+  EXPECT_FALSE(patch.edits[0].delay_samples);
+  must_take(plant.ask(Patch{{{Verb::add, "amp", 2, "mix", 0, 1, 2415}}}));
+  EXPECT_THAT(plant.run(steps), IsAcknowledged());
+  EXPECT_EQ(delay(), 0);
 }
 
-TEST_F(HalfDone, IsNotFinishedByAnOldStoreThatLacksTheLaterWork) {
-  plant.model.run_for(1s);
-  const Contents old = plant.model.store().contents;
-  restart();
-  ASSERT_THAT(plant.ask(Patch{{{Verb::add, "amp", 2, "mix"}}}), IsAcknowledged());
-  restart(old);
-  leave_it();
-  EXPECT_EQ(on_its_output(), "mix");
-}
-
-TEST(ASheet, ForAnInstalledPlantThatIsOffOutlivesARestart) {
+TEST(ASheet, ForAnInstalledPlantThatIsOffGoesOnAfterARestart) {
   RunningPlant plant(parsed(kGig));
   plant.model.real().controller.sends_beacons = true;
   const auto restart = [&](bool is_plant_on) {
@@ -543,18 +442,17 @@ TEST(ASheet, ForAnInstalledPlantThatIsOffOutlivesARestart) {
     plant.model.run_for(6s);
   };
   restart(false);
-  const ShowThenPatch steps{
+  FileSteps steps{
       {"sheet", "crew", Patch{.edits = {{Verb::add, "amp", 2, "mics"}}, .purpose = "import"}},
-      {{.file = to_document(sound(with_labels(plant.show(), std::array{control::Label{"mics", 0, "Kick"}}))),
-        .switched_off = {"*"}}},
-      plant.desk().show()->version};
-  WaitingPatches().submit(plant.desk(), std::make_shared<ShowThenPatch>(steps));
+      {{.file = to_document(sound(with_labels(plant.show(), std::array{control::Label{"mics", 0, "Kick"}})))}},
+      plant.desk().show()->version,
+      {"*"}};
+  steps.request.has_new_id = true;
+  go_on(plant.desk(), steps);
   plant.model.run_for(1s);
   restart(true);
-  WaitingPatches waiting;
-  for (int tries = 0; tries < 500 && waiting.go_on(plant.desk()); ++tries) plant.model.run_for(50ms);
-  plant.model.run_for(1s);
-  EXPECT_THAT(plant.desk().reply("sheet"), testing::Optional(IsAcknowledged()));
+  EXPECT_THAT(plant.run(steps), IsAcknowledged());
+  EXPECT_THAT(plant.show().streams[1].labels.texts, ElementsAre("Kick"));
 }
 
 TEST_F(HalfDone, IsNotAcknowledgedWithoutItsLabel) {
@@ -567,7 +465,7 @@ TEST_F(HalfDone, IsNotAcknowledgedWithoutItsLabel) {
   restart(uncommitted);
   plant.model.run_for(3s);
   steps.base = plant.desk().show()->version;
-  EXPECT_EQ(plant.until_final([&] { return submit(plant.desk(), steps); }).outcome, Outcome::superseded);
+  EXPECT_EQ(plant.run(steps).outcome, Outcome::superseded);
 }
 
 }  // namespace

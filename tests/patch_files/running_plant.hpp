@@ -5,9 +5,9 @@
 
 #include "assembly/routing_settings.hpp"
 #include "control/model.hpp"
+#include "patch_files/file_steps.hpp"
 #include "patch_files/restore.hpp"
 #include "patch_files/saved_show.hpp"
-#include "patch_files/show_then_patch.hpp"
 #include "show/document.hpp"
 #include "show/load.hpp"
 
@@ -49,19 +49,23 @@ class RunningPlant {
     return sound(read_backup(sound(write_and_read_back(made, show()))));
   }
 
-  ShowThenPatch steps_to_restore(const Backup& backup) {
+  FileSteps steps_to_restore(const Backup& backup) {
     Restore restore = sound(restore_of(backup, show(), boxes_heard_by(desk())));
     restore.patch.purpose = "restore";
-    auto falls = falls_before_edit(snapshot_of(desk().devices()), backup.tables, restore);
     return {.request = {next_id(), "crew", std::move(restore.patch)},
             .edit = std::move(restore.edit),
             .base = desk().show()->version,
-            .falls = std::move(falls)};
+            .changed_streams = std::move(restore.changed_streams)};
   }
 
   control::Reply restore(const Backup& backup) {
-    ShowThenPatch steps = steps_to_restore(backup);
-    return until_final([&] { return submit(desk(), steps); });
+    FileSteps steps = steps_to_restore(backup);
+    return run(steps);
+  }
+
+  /// As one call, whose client waits for 10 s.
+  control::Reply run(FileSteps& steps) {
+    return until_final([&] { return go_on(desk(), steps).reply; });
   }
 
   control::Reply until_final(const std::function<control::Reply()>& send) {

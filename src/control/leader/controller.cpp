@@ -378,6 +378,10 @@ std::vector<Stranger> Controller::strangers() const {
   return term_ ? term_->show().boxes().strangers(now_()) : std::vector<Stranger>{};
 }
 
+std::vector<Progress> Controller::pending_removals() const {
+  return term_ ? std::as_const(term_->show()).applies().pending_removals(now_()) : std::vector<Progress>{};
+}
+
 std::vector<Fork> Controller::forks() const { return term_ ? term_->show().forks(now_()) : std::vector<Fork>{}; }
 
 std::vector<Trouble> Controller::troubles() const {

@@ -75,6 +75,7 @@ class Controller final : public ControllerApi {
   bool may_have_old_show() const override;
   Backing show_backing() const override;
   std::vector<std::string> unheard_keepers() const override;
+  std::vector<Progress> pending_removals() const override;
   std::vector<Stranger> strangers() const override;
   std::vector<Fork> forks() const override;
   std::vector<Trouble> troubles() const override;

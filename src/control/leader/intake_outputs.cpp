@@ -88,7 +88,8 @@ Checked<> Intake::add_settings(const Patch& patch, Parts& parts) const {
         sets_any = true;
       }
     }
-    if (!sets_any && !patch.restores) return invalid(fmt::format("{} has no such audio output", edit.receiver));
+    if (!sets_any && !patch.restores && edit.setting <= Setting::tone)
+      return invalid(fmt::format("{} has no such audio output", edit.receiver));
   }
   if (!patch.restores) return {};
   for (auto& [uid, op] : parts) {

@@ -220,11 +220,13 @@ ListedDevice list_device(const Receivers& receivers, const Mirror& mirror, Local
         lister.list(feed_of(route), *table.source(stream_key(route.stream)), backup_of(table, route)));
   for (auto& [cue, change] : armed_changes(table))
     listed.cues.push_back({cue->id(), {cue->at()}, std::move(change), cue->scene()});
+  listed.uid = mirror.device().uid;
   listed.same_routes_since = mirror.table().head().routes_version();
   listed.has_queue = has_entry(mirror, [](const Mailbox::Entry& it) { return !it.op.has_close(); });
   for (const Leg leg : kLegs) listed.reachable[leg] = link.reachable(leg, now);
   if (link.status()) {
     list_held_mutes(*link.status(), listed.outputs);
+    listed.show_version = link.status()->show.version;
     listed.health = link.status()->health;
     listed.health_age = link.status_age(now);
   }

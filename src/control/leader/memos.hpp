@@ -18,8 +18,6 @@ class Memos {
   static constexpr char kScheduled[] = "nmos/";
   /// Of the names of what NMOS clients have staged, switched off or been told.
   static constexpr char kNmosNotes[] = "nmos-notes/";
-  /// Of the names of patches that wait for their edit of the show. Each holds an encoded Request.
-  static constexpr char kWaitingPatch[] = "waiting-patch/";
 
   /// Returns how many records were damaged.
   std::size_t load(const Contents& store) {
@@ -44,8 +42,7 @@ class Memos {
   /// For a store that is old: a leader that it knows nothing of may have cancelled them.
   void drop_inherited_schedules() {
     for (const std::string& name : std::set(inherited_)) {
-      if (name.starts_with(kScheduled) || name.starts_with(kNmosNotes) || name.starts_with(kWaitingPatch))
-        keep(name, std::nullopt);
+      if (name.starts_with(kScheduled) || name.starts_with(kNmosNotes)) keep(name, std::nullopt);
     }
   }
 

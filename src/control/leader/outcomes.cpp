@@ -122,9 +122,6 @@ Reply Outcomes::tell(const RequestLog& log, const Entry& entry, LocalTime now) c
     sum_up(reply);
   } else if (lacks_only_keepers) {
     reply.reason = of_keepers;
-  } else if (std::string removal = std::as_const(show_).applies().removal_waits_for(entry.follows, now);
-             !removal.empty()) {
-    reply.reason = std::move(removal);
   } else {
     const Mirror* unheard = receivers_.unheard();
     reply.reason = unheard ? unheard->device().name + " has not been heard yet: " + kIfItIsAbsent
@@ -360,9 +357,6 @@ void Outcomes::review(Key key, LocalTime now) {
   const Entry& entry = *found.entry;
   if (entry.reply.outcome == Outcome::unavailable) found.edit().reply.outcome = Outcome::pending;
   if (std::ranges::count(entry.reply.receivers, Outcome::pending, &Progress::outcome) > 0) return;
-  if (entry.reply.refusal == Refusal::none &&
-      !std::as_const(show_).applies().removal_waits_for(entry.follows, now).empty())
-    return void(watched_.insert(key));
   note_doubts(key, found);
   if (awaits_keepers(*found.log, entry, now)) return void(watched_.insert(key));
   if (entry.awaits_all && receivers_.unheard()) return void(awaiting_all_.insert(key));

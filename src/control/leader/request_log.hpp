@@ -32,7 +32,6 @@ class RequestLog {
     std::string recalls{};                   ///< as in LogEntry
     std::string withdraws{};
     bool is_half_done = false;    ///< as in Request
-    RequestKey follows = 0;       ///< as in Request
     bool awaits_keepers = false;  ///< another store may have ended it, or may yet
     bool may_have_run = false;    ///< and so has any trace of that try at its receivers
   };

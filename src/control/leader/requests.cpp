@@ -167,7 +167,6 @@ RequestLog::Entry Requests::entry_for(const Try& asked) const {
   RequestLog::Entry entry{
       {.id = request.id}, receivers_.time().show_time(asked.now), request.who, describe(request), asked.digest};
   entry.is_half_done = request.is_half_done;
-  entry.follows = request.follows;
   const auto* patch = std::get_if<Patch>(&request.action);
   const auto* edit = std::get_if<ApplyShow>(&request.action);
   if ((patch && patch->restores) || (edit && edit->kind == ApplyShow::Kind::reset)) entry.recalls = kNoScene;
@@ -181,7 +180,10 @@ Reply Requests::apply(const Try& asked) {
 
 Reply Requests::begin(const Try& asked) {
   const auto* patch = std::get_if<Patch>(&asked.request.action);
-  if (patch && patch->hold == Hold::before_checks) return unavailable(kHeld);
+  // Only a sheet can be checked before its apply, as labels change nothing that a patch is checked against.
+  const bool is_probe = patch && patch->is_probe;
+  if (is_probe && (patch->restores || asked.request.is_half_done || receiver_names(asked.request).empty()))
+    return unavailable(who_must_be_heard(asked, {}));
   if (patch && !intake_.read_ahead(*patch)) return unavailable(kBeingRead);
   Checked<Parts> parts = intake_.split(asked.request, asked.now);
   const bool has_names =
@@ -203,8 +205,7 @@ Reply Requests::begin(const Try& asked) {
   if (!sound)
     return reject(asked, sound.error(),
                   sound.error().refusal == Refusal::overload && !std::as_const(show_).applies().leaving().empty());
-  if (patch && patch->hold == Hold::after_checks) return unavailable(kHeld);
-  if (std::string why = who_must_be_heard(asked, *parts); !why.empty()) return unavailable(std::move(why));
+  if (std::string why = who_must_be_heard(asked, *parts); is_probe || !why.empty()) return unavailable(std::move(why));
   const std::vector<Uid> listed = receivers_in(*parts);
   return queue(asked, listed, std::move(*parts), true);
 }

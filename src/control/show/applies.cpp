@@ -510,24 +510,17 @@ Leaving Applies::leaving() const {
   return leaving;
 }
 
-std::string Applies::removal_waits_for(RequestKey apply, LocalTime now) const {
-  if (apply == 0) return {};
-  const auto& receipts = context_.shared.running().receipts();
-  ShowVersion last = id_of(context_.shared.running()).version;
-  for (const proto::ShowReceipt& receipt : receipts) {
-    if (receipt.request() == apply && receipt.version() > 0) last = receipt.version();
-  }
-  // What an earlier apply removed is missing from this one's show too.
-  for (const proto::ShowReceipt& receipt : receipts) {
-    if (receipt.version() > last) continue;
+std::vector<Progress> Applies::pending_removals(LocalTime now) const {
+  std::vector<Progress> pending;
+  for (const proto::ShowReceipt& receipt : context_.shared.running().receipts()) {
     for (const proto::ApplyPart& part : receipt.parts()) {
       if (part.proof() != proto::ApplyPart::SILENT) continue;
-      const Progress its =
+      Progress its =
           waiting_[{receipt.request(), receipt.digest()}].progress.of(receipt, part, facts(now), context_.outlet);
-      if (its.outcome == Outcome::pending) return its.receiver + ": " + its.reason;
+      if (its.outcome == Outcome::pending) pending.push_back(std::move(its));
     }
   }
-  return {};
+  return pending;
 }
 
 void Applies::add_precedences(Uid receiver, std::uint64_t after, proto::Op& version) const {

@@ -82,8 +82,8 @@ class Applies {
 
   Leaving leaving() const;
 
-  /// For people: a receiver that this apply removes, and that may be playing. Empty if there is none.
-  std::string removal_waits_for(RequestKey apply, LocalTime now) const;
+  /// See ControllerApi::pending_removals().
+  std::vector<Progress> pending_removals(LocalTime now) const;
 
   /// Tells `version` which requests came before each pending apply, of those that follow the version `after`.
   void add_precedences(Uid receiver, std::uint64_t after, proto::Op& version) const;

@@ -593,11 +593,12 @@ std::vector<Trouble> ShowLeader::troubles(LocalTime now) const {
   std::vector<Trouble> troubles;
   if (!is_founded() && boxes_.has_listened(now) && is_outvoted(first_.uid, boxes_, now))
     troubles.push_back({Trouble::Kind::wrong_file, {}, 1});
-  const std::string wait = applies_.removal_waits_for(register_.running().version().request(), now);
+  const std::vector<Progress> pending = applies_.pending_removals(now);
   for (const auto& [uid, streams] : applies_.leaving()) {
     const Box* box = boxes_.box_of(uid);
     const Member* member = boxes_.member(uid);
-    if (!member || !boxes_.has_listened(now) || (box && box->is_in_reach(now)) || !wait.starts_with(member->name + ':'))
+    if (!member || !boxes_.has_listened(now) || (box && box->is_in_reach(now)) || pending.empty() ||
+        pending.front().receiver != member->name)
       continue;
     troubles.push_back({Trouble::Kind::removed_unheard, {}, 1, "It is " + member->name});
     break;

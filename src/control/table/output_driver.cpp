@@ -42,7 +42,9 @@ constexpr media::OutputLevel kLoudest{.gain = media::kMostGain};
 
 /// The ceiling that keeps `loud` down to `quiet`, and no further.
 media::OutputLevel ceiling_between(media::OutputLevel quiet, media::OutputLevel loud) {
-  return {.muted = quiet.muted && !loud.muted, .gain = quiet.gain < loud.gain ? quiet.gain : media::kMostGain};
+  return {.muted = quiet.muted && !loud.muted,
+          .gain = quiet.gain < loud.gain ? quiet.gain : media::kMostGain,
+          .is_restoring = quiet.is_restoring && !loud.is_restoring};
 }
 
 /// The switch by which the outputs follow the present table.
@@ -192,6 +194,9 @@ void OutputDriver::add_ceiling(std::size_t index, const proto::Output& wanted, m
   if (index == asked_.size()) asked_.push_back(asked);
   Ceiling ceiling{ceiling_between(std::exchange(asked_[index], asked), asked), switcher.tails().played_out(index)};
   if (ceiling.most == kLoudest) return;
+  // The stream has kept its name, but what it carried before the restore may still be in the output's delay.
+  if (ceiling.most.is_restoring)
+    ceilings_.emplace(index, Ceiling{ceiling.most, switcher.tails().silent_from(index, now)});
   if (switcher.tails().is_losing_a_source(index, wanted)) ceiling.awaited_switch = next_switch(switcher);
   if (ceiling.awaited_switch != 0 || now < ceiling.ends) ceilings_.emplace(index, ceiling);
 }
@@ -213,6 +218,7 @@ OutputSettings OutputDriver::held_down(std::size_t index, OutputSettings setting
   const auto keep_under = [&](const auto& limits) {
     for (auto [each, end] = limits.equal_range(index); each != end; ++each) {
       if (each->second.most.muted) settings[Setting::mute] = 1;
+      settings.is_restoring |= each->second.most.is_restoring;
       settings[Setting::gain] = std::min(settings[Setting::gain], each->second.most.gain);
     }
   };
@@ -270,7 +276,9 @@ void OutputDriver::note_done(const Table& table, const proto::Op& op, LocalTime 
   if (const proto::Cue* cue = table.cue(op.request()); cue && op.has_at()) add_early_falls(table, *cue);
   for (const proto::Edit& edit : op.patch().edits()) {
     for (auto& [request, mute] : early_mutes_) {
-      if (sets(edit, Setting::mute) && edit.value() == 0 && is_before(mute, op, accepted))
+      if (sets(edit, Setting::restore_begins) && is_before(mute, op, accepted)) mute.unmuted_by = edit.value();
+      if ((sets(edit, Setting::mute) && edit.value() == 0 && is_before(mute, op, accepted)) ||
+          (sets(edit, Setting::restore_ends) && edit.value() == mute.unmuted_by))
         mark(mute.unmuted, edit.route().output(), edit.route().count());
     }
     if (!sets(edit, Setting::tone)) continue;
@@ -372,7 +380,9 @@ void OutputDriver::note_ramp(std::size_t output, LocalTime now) {
 }
 
 bool OutputDriver::has_reached(const proto::Receipt& receipt, LocalTime now) const {
-  const bool set_mutes = has_set(receipt, Setting::mute);
+  // A restore leaves a later mute as it is, and does not wait for that to end.
+  const bool restores = has_set(receipt, Setting::restore_ends);
+  const bool set_mutes = has_set(receipt, Setting::mute) && !restores;
   const bool set_gains = has_set(receipt, Setting::gain);
   const bool set_tones = has_set(receipt, Setting::tone);
   for (const proto::OutputRange& range : receipt.adjusted()) {
@@ -381,6 +391,12 @@ bool OutputDriver::has_reached(const proto::Receipt& receipt, LocalTime now) con
       const Output& output = outputs_[index];
       const bool minds_a_mute = set_mutes || (set_tones && tones_end_.contains(static_cast<media::OutputId>(index)));
       if (now < output.settled || (set_gains && output.awaits_gain)) return false;
+      const auto is_lapsing = [&](const auto& it) {
+        return index < it.second.unmuted.size() && it.second.unmuted[index];
+      };
+      if (restores &&
+          (output.awaits_unmute || (output.is_muted_early && std::ranges::any_of(early_mutes_, is_lapsing))))
+        return false;
       if (minds_a_mute && (output.awaits_unmute || output.is_muted_early)) return false;
     }
   }

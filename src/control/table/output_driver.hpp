@@ -79,6 +79,7 @@ class OutputDriver {
     LocalTime lapses = LocalTime::never();  ///< on those outputs
     LocalTime heard = LocalTime::never();   ///< first; the next turn fills it in
     std::vector<bool> muted_since{};        ///< by controllers that did not lead
+    std::int32_t unmuted_by = 0;            ///< the tag of a restore that began after it
   };
 
   /// An output to which a cue gives both a new source and a lower level has that level from the cue's arming.

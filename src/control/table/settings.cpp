@@ -5,6 +5,25 @@
 #include "control/codec.hpp"
 
 namespace corvane::control {
+namespace {
+
+void put_step_of_restore(proto::Output& output, Setting step, std::uint32_t tag) {
+  const bool is_muted = setting_of(output, Setting::mute) != 0;
+  if (step == Setting::restore_begins && is_muted) {
+    output.set_unmuted_by(tag);
+  } else if (step == Setting::restore_mutes) {
+    output.set_is_restoring(true);
+    if (is_muted) return;
+    put_setting(output, Setting::mute, 1);
+    output.set_unmuted_by(tag);
+  } else if (step == Setting::restore_ends && output.unmuted_by() == 0) {
+    output.clear_is_restoring();
+  } else if (step == Setting::restore_ends && output.unmuted_by() == tag) {
+    put_setting(output, Setting::mute, 0);
+  }
+}
+
+}  // namespace
 
 std::int32_t setting_of(const proto::Output& output, Setting setting) {
   const int index = static_cast<int>(setting);
@@ -12,14 +31,16 @@ std::int32_t setting_of(const proto::Output& output, Setting setting) {
 }
 
 OutputSettings settings_of(const proto::Output& output) {
-  OutputSettings settings;
+  OutputSettings settings{.is_restoring = output.is_restoring()};
   for (std::size_t each = 0; each < kKeptSettings; ++each)
     settings.values[each] = static_cast<std::int16_t>(setting_of(output, static_cast<Setting>(each)));
   return settings;
 }
 
 void put_setting(proto::Output& output, Setting setting, std::int32_t value) {
-  if (setting == Setting::tone) return;
+  if (setting >= Setting::tone) return put_step_of_restore(output, setting, static_cast<std::uint32_t>(value));
+  if (setting == Setting::mute) output.clear_unmuted_by();
+  if (setting == Setting::mute && value == 0) output.clear_is_restoring();
   auto& values = *output.mutable_settings();
   values.Resize(kKeptSettings, 0);
   values[static_cast<int>(setting)] = value;
@@ -27,6 +48,7 @@ void put_setting(proto::Output& output, Setting setting, std::int32_t value) {
 }
 
 Result<> check_setting(Setting setting, std::int32_t value) {
+  if (setting > Setting::tone) return {};
   if (setting == Setting::gain) {
     if (value >= media::kLeastGain && value <= media::kMostGain) return {};
     return fail("a gain is from {} to +{} dB", media::kLeastGain / 100, media::kMostGain / 100);
@@ -124,6 +146,10 @@ std::string describe(const OutputEdit& edit) {
       return fmt::format("{}watch {} for silence", un, outputs);
     case Setting::clipping_alarm:
       return fmt::format("{}watch {} for clipping", un, outputs);
+    case Setting::restore_begins:
+    case Setting::restore_mutes:
+    case Setting::restore_ends:
+      return fmt::format("restore {}", outputs);
     case Setting::tone:
       break;
   }

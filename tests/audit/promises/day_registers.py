@@ -49,7 +49,9 @@ class DayRegisters(Registers):
             yield request["scene"], 0, {request["kind"] == "save"}, True
         if request["kind"] == "restore":
             taken = truth.earliest(request["backup"]["sent"]), truth.latest(request["backup"]["got"])
-            yield from ((*key[:2], self.values(*key, *taken), True) for key in self.writes if key[2] == field)
+            for key in (key for key in self.writes if key[2] == field):
+                saved = self.values(*key, *taken)
+                yield *key[:2], saved, field != "muted" or saved == {True} or not self.may_be_muted_during(request, *key[:2])
         for route in self.by_id[request["save"]]["routes"] if "save" in request else ():
             meant = {"source": truth.record["marks"][route["stream"]], "backup": truth.record["marks"].get(route.get("backup"), 0),
                      "delay": None if request["body"]["keep_delays"] else route.get("delay_samples")}
@@ -58,6 +60,12 @@ class DayRegisters(Registers):
                 locks = self.values(route["receiver"], route["output"], "locked", begin, during[1])
                 if False in locks:
                     yield route["receiver"], route["output"], {meant[field]}, True not in locks
+
+    def may_be_muted_during(self, restore, receiver, output):
+        """A restore lifts no mute that was given after it began, and leaves its mutes to one that began later."""
+        return any(other is not restore and other["asked"] < restore["answered"] and other["answered"] > restore["asked"]
+                   and (other["kind"] == "restore" or (receiver, output, "muted", True) in map(tuple, other.get("sets", ())))
+                   for other in self.truth.requests)
 
     def timeline(self, receiver, output, field):
         """For each value, the milliseconds in which the register may hold it."""
