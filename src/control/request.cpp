@@ -126,19 +126,24 @@ void sum_up(Reply& reply) {
     reply.outcome = Outcome::superseded;
   if (reply.has_cue() && reply.outcome != Outcome::pending) correct_sample(reply);
   if (reply.outcome == Outcome::refused && reply.refusal == Refusal::none) reply.refusal = Refusal::invalid;
+  const auto explains = [&](const Progress& each) {
+    const bool failed_too = reply.outcome == Outcome::superseded && is_refused(each);
+    return (each.outcome == reply.outcome || failed_too) && !each.reason.empty();
+  };
+  const auto has_a_note = [](const Progress& each) {
+    return each.outcome == Outcome::acknowledged && !each.reason.empty();
+  };
+  const auto with_name = [](const Progress& each) { return each.receiver + ": " + each.reason; };
   reply.reason = some_of(
-      reply.receivers, "; ",
-      [&](const Progress& each) {
-        const bool failed_too = reply.outcome == Outcome::superseded && is_refused(each);
-        return (each.outcome == reply.outcome || failed_too) && !each.reason.empty();
-      },
-      [](const Progress& each) { return each.receiver + ": " + each.reason; });
-  if (!reply.reason.empty()) return;
-
-  const std::string late =
-      some_of(reply.receivers, ", ", std::mem_fn(&Progress::late), std::mem_fn(&Progress::receiver));
-  if (!late.empty()) reply.reason = "switched late: " + late;
-  if (reply.outcome == Outcome::unprotected) reply.reason = "an emergency patch, which may rest on one network";
+      reply.receivers, "; ", [&](const Progress& each) { return explains(each) && !has_a_note(each); }, with_name);
+  if (reply.reason.empty()) {
+    const std::string late =
+        some_of(reply.receivers, ", ", std::mem_fn(&Progress::late), std::mem_fn(&Progress::receiver));
+    if (!late.empty()) reply.reason = "switched late: " + late;
+    if (reply.outcome == Outcome::unprotected) reply.reason = "an emergency patch, which may rest on one network";
+  }
+  const std::string notes = some_of(reply.receivers, "; ", has_a_note, with_name);
+  reply.reason += (reply.reason.empty() || notes.empty() ? "" : "; ") + notes;
 }
 
 std::set<std::string_view> receiver_names(const Request& request) {

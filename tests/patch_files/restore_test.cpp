@@ -308,20 +308,6 @@ TEST(ARestore, DISABLED_IsNotStoppedByTheGroupOfALaterForeignRoute) {
   EXPECT_THAT(restore_beside_a_guest_on(wire::Ipv4::of(239, 1, 0, 77)), IsAcknowledged());
 }
 
-// tests/bugs/new-grandmaster-loses-its-labels
-TEST(ANewGrandmaster, DISABLED_KeepsTheCrewsLabels) {
-  RunningPlant plant(parsed(kGig));
-  must_take(plant.apply(sound(with_labels(plant.show(), std::array{control::Label{"amp", 0, "Left"}}))));
-  const auto is_labelled = [&] {
-    show::Show running = plant.show();
-    return std::ranges::count(amp_of(running).labels.texts, "Left") == 1;
-  };
-  must_take(plant.apply(parsed(kGig)));
-  CORVANE_ASSERT(is_labelled());
-  must_take(plant.apply(parsed(std::string(kGig).insert(kGig.find("outputs"), "grandmaster = true, "))));
-  EXPECT_TRUE(is_labelled());
-}
-
 TEST(ASheet, ForAPlantThatIsOffIsQueuedWithItsLabels) {
   RunningPlant plant(parsed(kGig));
   for (NodeId id = 0; id < plant.model.controller().id; ++id) plant.model.node(id).power_off();
