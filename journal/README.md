@@ -71,6 +71,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [console](console.md) | Alarms name causes, from bulletins that use PTP as the probe. The page polls. |
 | [what-if](what-if.md) | A forecast trusts the routes' counters over the alarms, and says what it cannot see. A zone is one alarm. |
 | [show-control](show-control.md) | A guest ranks below an operator, so new paths are closed. OSC goes through the API. |
+| [restore-in-steps](restore-in-steps.md) | A restore is three ordinary requests that one call runs in turn: mute, apply, patch. It lifts only the mutes that it has tagged. |
 | [restored-levels](restored-levels.md) | Why a restore keeps an output at the quieter level while it changes its source. |
 
 ## Other people's gear

@@ -10,7 +10,7 @@
 Sent any earlier, it would leave mutes behind a restore that is then refused. It does not count as somebody's later work, which would supersede an abandoned restore.
 On installed nodes nothing leaked in three runs each at 60, 20, 10 and 4 ms; 8,016 samples had at 60 ms.
 
-**Still open.** The edit does not wait for that request, so it can come first at a rack that is slow or cut off from control, or if the controller dies between the two.
+**Left open, until [a restore ran in steps](../restore-in-steps.md).** The edit does not wait for that request, so it can come first at a rack that is slow or cut off from control, or if the controller dies between the two.
 A locked output's gain is left out: only a restoring patch passes a lock, and that replaces the rack's scenes too.
 Sending the whole patch first [failed](bug-restore-cuts-a-later-stream-early.md).
 

@@ -10,7 +10,7 @@ No fault, lock or late rack is needed. With the quiet file in the backup too, no
 [The earlier fix](bug-restore-sounded-a-feed-before-its-mute.md) covers that time with `falls_before_edit()`, which looks only at saved mutes and gains, and not at a saved route that differs or is absent.
 It did not make this bug: a build from before it leaked 10,464 samples.
 
-**Fix.** None was tried; it is open. It was found too late for a fix to be tested independently.
+**Fix.** A restore now [mutes first](../restore-in-steps.md); the test is `LoudBackup.SoundsTheSavedFileOnNoLaterRouteAndAtNoLaterLevel`. The rest of this page is from before that. It was found too late for a fix to be tested independently.
 With `corvane output mute '*'` just before the restore, nothing leaked in three runs on installed nodes.
 
 **What a fix would need.** `falls_before_edit()` would also mute each output that plays a changed stream, unless the backup has the same channel of that stream there.
