@@ -620,7 +620,7 @@ components:
         backup: { type: string, description: For add }
         backup_first_channel: *ordinal
         channels: { type: integer, minimum: 1, description: Exactly so many outputs; else the rest of the stream or the whole route }
-        if_version: { type: integer, minimum: 0, description: Refuse it if the routes have changed since the receiver had this version }
+        if_version: { type: integer, minimum: 0, description: Refuse it if the routes have changed since the receiver had this version. A request with a time cannot have it }
         delay_samples: { type: integer, minimum: 0, description: For delay; and for add unless each output is to keep its own }
     Save:
       type: object
