@@ -98,6 +98,7 @@ corvane record status
 corvane order declare-off                    the missing voters have no power: lock without them
 corvane order take-over gm-backup
 corvane order set-clock                      set every far-off clock again; no output moves
+corvane lead --controller http://laptop:8480
 corvane show diff tonight.toml
 corvane show apply tonight.toml                   add, rename and change things while the show plays
 corvane show apply tonight.toml --remove-routes   also where routes or scenes use what the file has lost
@@ -138,6 +139,9 @@ constexpr std::pair<std::string_view, std::string_view> kNotes[] = {
     {"corvane order ",
      "Give declare-off only when you know that the missing voters have no power. If one is running beyond a cut, both "
      "sides may say locked."},
+    {"corvane lead ",
+     "Make sure that the last leader is off. Its log, its pending requests, and what NMOS clients staged or scheduled "
+     "there do not come along. Controllers that share etcd need no command."},
     {"corvane show ", "To rename a node or a stream, write was = \"old-name\" in its block."},
     {"corvane show apply ", kOutcomes},
     {"corvane what-if ", "Exit codes: 0 answered, whatever the answer; 1 no controller can say; 2 bad input."},

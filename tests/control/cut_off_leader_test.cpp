@@ -274,8 +274,7 @@ TEST_P(ALeaderThatNeverHeardARack, DropsWhatWaitedForItIfTheStandbyHasPatchedItS
 
 INSTANTIATE_TEST_SUITE_P(Seconds, ALeaderThatNeverHeardARack, testing::Values(0, 37));
 
-// tests/bugs/jump-back-undoes-an-unheard-standbys-work
-TEST_F(ALeaderWithARival, DISABLED_ThatItNeverHeardUndoesNoneOfItsWorkAfterShowTimeWentBack) {
+TEST_F(ALeaderWithARival, ThatItNeverHeardUndoesNoneOfItsWorkAfterShowTimeWentBack) {
   desk(0).submit(first_try("first", Patch{{add(0, 0, 3)}}));
   model.run_for(1s);
   const std::set<NodeId> far{0, model.controller(1).id};
@@ -286,11 +285,11 @@ TEST_F(ALeaderWithARival, DISABLED_ThatItNeverHeardUndoesNoneOfItsWorkAfterShowT
   command(1);
   model.run_for(7s);
   const Request later = first_try("later", Patch{{remove(0, 0)}});
-  CORVANE_ASSERT(desk(0).submit(first_try("early", Patch{{add(0, 0, 1)}})).outcome == Outcome::pending);
+  ASSERT_EQ(desk(0).submit(first_try("early", Patch{{add(0, 0, 1)}})).outcome, Outcome::pending);
   model.run_for(1s);
   desk(1).submit(later);
   model.run_for(1s);
-  CORVANE_ASSERT(desk(1).submit(later).outcome == Outcome::acknowledged);
+  ASSERT_EQ(desk(1).submit(later).outcome, Outcome::acknowledged);
   model.controller(1).power_off();
   model.is_lost = {};
   model.run_for(6s);

@@ -420,11 +420,13 @@ void Receivers::hear(Leg leg, Uid receiver, Message&& message, LocalTime arrived
   const bool is_old = mirror.hear(*hello, now);
   if (is_old && !is_fork) note_old_store();
   if (!is_old && !is_fork) return;
-  // Times say nothing across a jump back. Then an entry is the later, unless another leader may have worked since.
+  // Times say nothing across a jump back. An empty store then takes its entry for the later, unless another leader
+  // may have worked since. A store that has served this receiver knows that one has.
   const std::optional<ShowTime> present = time_.time_despite_slow_reports(now);
-  const bool predates_a_jump =
-      present && version_at(media::sample_at(*present + kLeastJump)) < hello->head().version() &&
-      mirror.first_reported_version() == ~Version{} && !awaited_while_cut_off_.contains(receiver);
+  const bool predates_a_jump = present &&
+                               version_at(media::sample_at(*present + kLeastJump)) < hello->head().version() &&
+                               !mirror.has_served() && mirror.first_reported_version() == ~Version{} &&
+                               !awaited_while_cut_off_.contains(receiver);
   // What an old store has queued may have run long ago, or come before what another leader has done since.
   const auto is_earlier = [&](const Mailbox::Entry& entry) {
     if (!entry.undated)

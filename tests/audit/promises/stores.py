@@ -99,9 +99,19 @@ def late_copies(racks):
 
 
 def two_stores(racks):
-    """A laptop takes over with a store of its own. The first controller comes back: from a kill, a pause and a cut."""
+    """A laptop has a store of its own, and takes over on command. The other comes back: from a kill, a pause and a cut."""
     def leaders():
         return [host for host in CONTROLLERS if racks.http("GET", "/controller", at=[host])[1].get("leading")]
+
+    def succeed(leader):
+        other = [host for host in CONTROLLERS if host != leader]
+        time.sleep(5)
+        state = racks.http("GET", "/controller", at=other)[1]
+        racks.expect("D102", state.get("awaits_command") and not state.get("leading"), f"with no command: {state}")
+        racks.http("POST", "/controller/lead", at=other)
+        time.sleep(3)
+        state = racks.http("GET", "/controller", at=other)[1]
+        racks.expect("D102", state.get("leading"), f"after the command: {state}")
 
     racks.stop("control")
     racks.start("laptop", name="control")
@@ -113,15 +123,15 @@ def two_stores(racks):
         racks.expect("D102", len(seen) == 1 and "duplicate" in racks.alarms(seen[0]), f"{seen} lead, with {[*map(racks.alarms, seen)]}")
         if harm == "pause":
             racks.running[seen[0]].send_signal(signal.SIGSTOP)
-            time.sleep(6)
+            succeed(seen[0])
             racks.running[seen[0]].send_signal(signal.SIGCONT)
         elif harm == "cut":
             racks.cables("down", seen[0])
-            time.sleep(6)
+            succeed(seen[0])
             racks.cables("up", seen[0])
         elif harm:
             racks.stop(*(hosts := CONTROLLERS if harm == "both" else seen[:1]))
-            time.sleep(4)
+            succeed(seen[0]) if harm == "kill" else time.sleep(4)
             for host in hosts:
                 racks.start(host, name="control")
     racks.hears("D43", "amp-1", 4, "extra")
