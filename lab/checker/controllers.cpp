@@ -73,7 +73,8 @@ void judge_takeovers(CheckContext& context) {
       for (const TrueTime loss : context.history.node(controller).lost_disks) {
         if (loss <= start_of(term)) since = std::max(since, loss);
       }
-      const bool has_stood_by = intersects(standing_by, between(since + 1ms, start_of(term)));
+      const bool has_stood_by =
+          since + 1ms < start_of(term) && intersects(standing_by, between(since + 1ms, start_of(term)));
       if (has_stood_by || (!is_trusted && next == commands.begin()))
         add(start_of(term), controller, "took over from a store of its own, with no command");
     }

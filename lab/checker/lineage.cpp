@@ -25,6 +25,7 @@ void Lineage::hear(std::optional<NodeId> controller, const evidence::Record& rec
     versions_[it->version].labels[{it->owner, it->is_output, it->index}] = it->text;
   if (const auto* it = std::get_if<evidence::Confirmed>(&record.fact)) confirmations_.emplace(record.at, it->version);
   if (const auto* it = std::get_if<evidence::Requested>(&record.fact); it && controller) {
+    taken_by_.emplace(*controller, it->request, record.at);
     if (const auto& terms = terms_[*controller]; !terms.empty() && end_of(terms.back().first) >= record.at)
       taken_under_[{it->request, record.at}].insert(terms.back().second);
   }

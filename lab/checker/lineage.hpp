@@ -63,6 +63,10 @@ class Lineage {
   /// The version of each leader that took `request` at that instant.
   std::set<evidence::VersionId> taken_under(evidence::NameKey request, TrueTime at) const;
 
+  bool was_taken_by(NodeId controller, evidence::NameKey request, TrueTime at) const {
+    return taken_by_.contains({controller, request, at});
+  }
+
   /// Whether the next version to be taken up after `at` was fetched from the nodes: by `now`, or by a store with no
   /// show.
   bool was_behind(TrueTime at, TrueTime now) const;
@@ -94,6 +98,7 @@ class Lineage {
   std::map<NodeId, std::vector<std::pair<Span, evidence::VersionId>>> terms_;  ///< by controller
   std::map<TrueTime, evidence::VersionId> latest_{{TrueTime{-kForever}, 0}};
   std::map<std::pair<evidence::NameKey, TrueTime>, std::set<evidence::VersionId>> taken_under_;
+  std::set<std::tuple<NodeId, evidence::NameKey, TrueTime>> taken_by_;
   std::vector<TrueTime> takeovers_;
   std::map<NodeId, Spans> standing_by_;
   std::map<NodeId, std::set<TrueTime>> commands_;

@@ -310,7 +310,8 @@ std::vector<TableModel::Edit> TableModel::edits_of_file(const ShowChange& change
   };
   Spans later;
   for (std::int64_t output = 0; output < std::ssize(outputs); ++output) {
-    if (is_kept(output) || (outputs[output].patched_by && is_later(*outputs[output].patched_by, output)))
+    if (is_kept(output) || (outputs[output].patched_by &&
+                            is_later(*outputs[output].patched_by, control::OutputsGivenWay::What::source, output)))
       later += output;
   }
   // Where both files have one source, the output keeps whatever it plays. So does a route that has only a new delay.
@@ -333,7 +334,8 @@ std::vector<TableModel::Edit> TableModel::edits_of_file(const ShowChange& change
   }
   for (std::int64_t output = 0; output < std::ssize(outputs); ++output) {
     const Output& own = outputs[output];
-    if (is_kept(output) || (own.delayed_by && is_later(*own.delayed_by, output))) continue;
+    if (is_kept(output) || (own.delayed_by && is_later(*own.delayed_by, control::OutputsGivenWay::What::delay, output)))
+      continue;
     const bool was_playing = output < std::ssize(before) && before[output].stream;
     const std::int32_t delay = change.delay_for(output, own.delay_samples, was_playing && own.has_named_delay,
                                                 !was_playing && !own.delayed_by);

@@ -120,7 +120,7 @@ class TableModel {
   /// Cuts what no longer fits out of routes, cues and scenes, and patches the difference between the files' routes.
   /// It leaves what a request has set if that `is_later` than the apply which changes the output.
   /// Of the outputs that the end of a fork is `keeping`, it patches only the silent ones.
-  using IsLater = std::function<bool(const Request& request, std::int64_t output)>;
+  using IsLater = std::function<bool(const Request& request, control::OutputsGivenWay::What what, std::int64_t output)>;
   void take_show(evidence::VersionId version, const ShowChange& change, std::size_t position, const IsLater& is_later,
                  const Spans& keeping);
 

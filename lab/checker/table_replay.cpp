@@ -7,6 +7,7 @@
 #include "checker/exemptions.hpp"
 #include "checker/final_outcome_check.hpp"
 #include "checker/limits.hpp"
+#include "checker/passage.hpp"
 #include "checker/places.hpp"
 #include "checker/running_versions.hpp"
 #include "checker/tenure.hpp"
@@ -196,6 +197,10 @@ class Replay {
     Tenure* tenure = on_cables_.at(cables);
     if (!tenure) return;
     TableHistory& device = devices_.at(tenure->device);
+    for (const NodeId controller :
+         said.cause == TableCause::other ? controllers_of(context_.show) : std::vector<NodeId>{}) {
+      if (context_.show.nodes[controller].uid == said.key) tenure->leader = controller;
+    }
     const std::vector<TableModel::Change>& armed = tenure->held->model.armed();
     const auto cue = std::ranges::find(armed, said.key, &TableModel::Change::key);
     const Request* request = cue == armed.end() ? try_taken(*tenure, said.key, said.accepted) : cue->request;
@@ -282,13 +287,25 @@ class Replay {
       return it.closed >= now_ && it.settled.contains(tenure.device) ? it.closed : TrueTime::never();
     };
     const auto offset = date ? context_.show_times.offset_from(tenure.cables, now_) : std::nullopt;
+    // Two stores may read one request in different ways, and the box takes its leader's.
+    const auto is_of_its_leader = [&](const Request& it) {
+      return context_.has_separate_stores && tenure.leader && it.accepted <= now_ &&
+             lineage.was_taken_by(*tenure.leader, id, it.accepted);
+    };
+    const auto [first, last] = tries_.equal_range(id);
+    const bool has_leaders_try = std::any_of(first, last, [&](const auto& it) { return is_of_its_leader(*it.second); });
     const Request* dated = nullptr;
     const Request* latest = nullptr;
-    for (auto [each, end] = tries_.equal_range(id); each != end; ++each) {
+    for (auto each = first; each != last; ++each) {
       const Request& it = *each->second;
       if (it.accepted > now_ || !(may_take_effect(it, tenure.device) || has_lost_its_receipt(tenure, it))) continue;
       const bool has_date = offset && abs(media::time_of({*date}) - *offset - ShowTime{it.accepted.ns}) < kDateDoubt;
-      if (has_date && !(dated && context_.has_separate_stores && answered(*dated) < answered(it))) dated = &it;
+      const bool has_a_better = dated && is_of_its_leader(*dated) && !is_of_its_leader(it);
+      if (has_date && !has_a_better &&
+          !(dated && is_of_its_leader(*dated) == is_of_its_leader(it) && context_.has_separate_stores &&
+            answered(*dated) < answered(it)))
+        dated = &it;
+      if (has_leaders_try && !is_of_its_leader(it)) continue;
       if (latest && is_after_date(it) && !is_after_date(*latest)) continue;
       // The other store's try may have waited at a controller that did not lead. The leader is the first to answer.
       if (latest && context_.has_separate_stores && answered(*latest) != answered(it)) {

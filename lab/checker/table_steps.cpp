@@ -119,7 +119,11 @@ bool TableSteps::has_a_part(const TableState& state, const Request& request) con
   if (request.head.deed == Deed::withdraw || names_receiver(context_, request, device_)) return true;
   const auto share = state.model.scenes().find(request.head.scene);
   if (request.head.deed == Deed::patch || share == state.model.scenes().end()) return false;
-  return !share->second->saved_by || share->second->saved_by->accepted <= request.first_asked;
+  const Request* save = share->second->saved_by;
+  // A store knows nothing of a save that is pending in another.
+  if (save && context_.has_separate_stores && save->closed > request.first_asked && !request.settled.contains(device_))
+    return false;
+  return !save || save->accepted <= request.first_asked;
 }
 
 std::vector<Edit> TableSteps::edits_of(const TableState& state, const Request& request) const {
@@ -231,7 +235,7 @@ TableModel::IsLater TableSteps::later_than(const TableState& state, const contro
       }
     }
   }
-  return [this, last_applies, last_additions, has_merge, gave_way = said.gave_way](const Request& request,
+  return [this, last_applies, last_additions, has_merge, gave_way = said.gave_way](const Request& request, auto what,
                                                                                    std::int64_t output) {
     const auto found = last_applies.find(output);
     if (found == last_applies.end()) return false;
@@ -242,12 +246,13 @@ TableModel::IsLater TableSteps::later_than(const TableState& state, const contro
     // An apply replaces only what it saw. It has to say so, unless what it left is what its file has.
     // One that only drops a route leaves whatever the apply which added that route left.
     const Request& addition = last_additions.contains(output) ? *last_additions.at(output) : apply;
-    if (gave_way.has(output) && (may_be_unseen(context_, request, apply) || may_be_unseen(context_, request, addition)))
+    if (gave_way.has(what, output) &&
+        (may_be_unseen(context_, request, apply) || may_be_unseen(context_, request, addition)))
       return true;
     const bool is_in_one_log = apply.head.deed == Deed::keep || (!has_merge && !context_.has_separate_stores);
     if (is_in_one_log && made < apply.first_asked) return false;
     return (!has_merge && request.first_asked > context_.lineage.find(apply.version)->led) ||
-           (gave_way.has(output) && request.closed > apply.first_asked);
+           (gave_way.has(what, output) && request.closed > apply.first_asked);
   };
 }
 

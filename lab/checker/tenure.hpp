@@ -28,6 +28,7 @@ struct Tenure {
   TrueTime unarmed_at{};  ///< when it last began to take requests with no cue armed
   TrueTime show_since{};
   evidence::VersionId version = 0;  ///< that the box runs
+  std::optional<NodeId> leader{};   ///< the controller that the box last attached to
   std::vector<Replaced> replaced{};
   std::vector<ExpectedRoutes::Allowance> allowances{};
   std::vector<std::pair<TrueTime, SettingsByOutput>> settings{};  ///< that were owed before, each until that time

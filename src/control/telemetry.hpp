@@ -37,17 +37,24 @@ enum class TableCause : std::uint8_t {
 
 /// The outputs at which a version of the show gave way to a later request. Outputs that are 64 apart share a bit.
 struct OutputsGivenWay {
-  std::uint64_t bits = 0;
+  enum class What : std::uint8_t { source, delay };
 
-  void add(std::uint64_t output) { bits |= std::uint64_t{1} << output % 64; }
-  bool has(std::uint64_t output) const { return (bits >> output % 64 & 1) != 0; }
+  std::uint64_t sources = 0;
+  std::uint64_t delays = 0;
+
+  bool empty() const { return sources == 0 && delays == 0; }
+  void add(What what, std::uint64_t output) { (what == What::source ? sources : delays) |= bit_of(output); }
+  bool has(What what, std::uint64_t output) const {
+    return ((what == What::source ? sources : delays) & bit_of(output)) != 0;
+  }
+  static std::uint64_t bit_of(std::uint64_t output) { return std::uint64_t{1} << output % 64; }
 };
 
 /// One step of a receiver's table. Together they give the order in which the receiver took its requests.
 struct TableChange {
   TableCause cause = TableCause::other;
   std::uint64_t table = 0;            ///< after the step: a digest of its stamp and session. Zero for an empty table
-  std::uint64_t key = 0;              ///< of the request, or the digest of the show's version
+  std::uint64_t key = 0;              ///< of the request or the version, or the uid of a new leader
   bool done = false;                  ///< a request was carried out or armed; a version gave way to no later patch
   std::optional<std::int64_t> cue{};  ///< the sample that it is armed for
   std::optional<std::int64_t> accepted{};  ///< the sample that gives it its place among the cues

@@ -67,7 +67,9 @@ class Printer {
 
   /// So does this one, when it is zero.
   void put(const control::OutputsGivenWay& value) {
-    if (value.bits != 0) put(value.bits);
+    if (value.empty()) return;
+    put(value.sources);
+    put(value.delays);
   }
 
  private:
@@ -93,7 +95,12 @@ class Parser {
   bool get(bool& value) { return (value = take("1")) || take("0"); }
   bool get(Duration& value) { return get_as<Duration::rep>(value) && control::makes_sense(value); }
   bool get(media::Displacement& value) { return done() || (get(value.packets) && get(value.lag)); }
-  bool get(control::OutputsGivenWay& value) { return done() || get(value.bits); }
+  /// Older evidence has one word for both.
+  bool get(control::OutputsGivenWay& value) {
+    if (!done() && !get(value.sources)) return false;
+    value.delays = value.sources;
+    return done() || get(value.delays);
+  }
 
   template <Enumeration T>
   bool get(T& value) {

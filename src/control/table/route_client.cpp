@@ -162,7 +162,7 @@ void RouteClient::hear(Uid controller, const proto::Grant& grant) {
   if (verdict == Attachment::Verdict::took_mirror) note_new_table(TableCause::restored);
   attachment_.attach(grant);
   driver_.note_grant(status());
-  tell({TableCause::other});
+  tell({.cause = TableCause::other, .key = controller});
   inbox_ = {.leader = grant.leader(), .heard_on_both = inbox_.heard_on_both};
   health_.leader = controller;
   status().session = attachment_.session();
@@ -318,7 +318,7 @@ void RouteClient::take(proto::Op op, LocalTime now, std::optional<media::SampleT
   if (change.done) driver_.note_done(table_, op, accepted);
   if (op.has_accepted()) change.accepted = op.accepted();
   must_follow_ |= change.done && !op.has_save() && !op.has_erase() && !op.has_close();
-  if (gave_way.bits != 0 || keeps_routes(op)) change.done = false;
+  if (!gave_way.empty() || keeps_routes(op)) change.done = false;
   change.gave_way = gave_way;
   note_change(change);
   tell_folded(cues);

@@ -595,8 +595,8 @@ OutputsGivenWay gives_way_at(const Table& table, const proto::Op& op) {
   if (!op.has_show() || !patches_file_routes(table.show(), op)) return {};
   const LaterChanges later = later_changes(table, table.show(), op, table.outputs_before(rank_of(table, op)));
   OutputsGivenWay outputs;
-  for (const std::uint32_t output : later.patched) outputs.add(output);
-  for (const std::uint32_t output : later.delayed) outputs.add(output);
+  for (const std::uint32_t output : later.patched) outputs.add(OutputsGivenWay::What::source, output);
+  for (const std::uint32_t output : later.delayed) outputs.add(OutputsGivenWay::What::delay, output);
   return outputs;
 }
 
