@@ -1,4 +1,5 @@
 #include "checker/declarations.hpp"
+#include "show/voters.hpp"
 
 #include <algorithm>
 #include <functional>
@@ -163,6 +164,22 @@ std::vector<bool> Declarations::quorums(const Reach& reach, const Parts& parts) 
     if ((has_reached(node) ? declared : of_all)[parts[node]] > 0) quorums[parts[node]] = true;
   }
   return quorums;
+}
+
+std::vector<bool> Declarations::sure_parts(const Reach& reach, const Parts& parts) const {
+  const std::uint16_t seats = show::deciding_seats(show_);
+  std::vector<bool> sure(parts.size(), seats == std::ranges::count_if(show_.nodes, &show::Node::votes));
+  if (sure.empty() || sure.front()) return sure;
+  std::vector<std::string> names;  // seats are in their order
+  names.reserve(voters_.size());
+  for (const Voter& voter : voters_) names.push_back(show_.nodes[voter.node].name);
+  std::ranges::sort(names);
+  const auto decides = [&](const Voter& it) { return show_.nodes[it.node].name < names[seats]; };
+  const std::vector<int> margin = margins(seating_, reach, parts, voters_, decides);
+  for (NodeId node = 0; node < parts.size(); ++node) {
+    if (has_reached(node) || margin[parts[node]] > 0) sure[parts[node]] = true;
+  }
+  return sure;
 }
 
 bool Declarations::is_false() const { return std::ranges::any_of(voters_, &Voter::hidden); }

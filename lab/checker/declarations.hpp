@@ -23,6 +23,9 @@ class Declarations {
 
   bool has_reached(NodeId node) const { return !informed_.empty() && informed_[node]; }
 
+  /// By part: whether it also holds most of the show's deciding voters, or has the crew's word in place of them.
+  std::vector<bool> sure_parts(const Reach& reach, const Parts& parts) const;
+
   /// True while a voter that may have been declared off has power, and some grandmaster cannot know that.
   bool is_false() const;
 

@@ -141,7 +141,9 @@ std::vector<bool> StatusJudge::parts_with_a_quorum(const Moment& moment, const P
 std::vector<bool> StatusJudge::parts_that_must_lock(const Moment& moment, const Parts& parts,
                                                     std::vector<bool> with_quorum) const {
   const std::vector<bool> knowing = parts_that_know_the_voters(moment, parts);
-  for (NodeId part = 0; part < parts.size(); ++part) with_quorum[part] = with_quorum[part] && knowing[part];
+  const std::vector<bool> sure = moment.declarations.sure_parts(moment.reach, parts);
+  for (NodeId part = 0; part < parts.size(); ++part)
+    with_quorum[part] = with_quorum[part] && knowing[part] && sure[part];
   return with_quorum;
 }
 

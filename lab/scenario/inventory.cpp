@@ -11,6 +11,7 @@
 #include "show/identity.hpp"
 #include "show/revise.hpp"
 #include "show/tree.hpp"
+#include "show/voters.hpp"
 
 namespace corvane::show {
 namespace {
@@ -28,6 +29,7 @@ std::string unused_name(const std::vector<Named>& all, const std::string& wanted
 
 /// A node's position in one file is not its position in another, so no address may follow from it.
 Show with_any_address(Show show) {
+  show.has_our_switches |= !show.any_address && !check_voters_of_real_show(show);
   show.any_address = true;
   assign_identities(show);
   return show;

@@ -6,6 +6,7 @@
 
 #include "alarms/findings.hpp"
 #include "show/identity.hpp"
+#include "show/voters.hpp"
 #include "timing/limits.hpp"
 
 namespace corvane::alarms {
@@ -197,6 +198,23 @@ void find_bare_quorum(const Scene& scene, std::vector<Alarm>& alarms) {
                                     : fmt::format("Switch on {}.", some_names(scene.show, missing))});
 }
 
+void find_undeciding_voters(const Scene& scene, std::vector<Alarm>& alarms) {
+  const auto voters = std::ranges::count_if(scene.show.nodes, &show::Node::votes);
+  const std::uint16_t seats = show::deciding_seats(scene.show);
+  if (seats == voters) return;
+  std::vector<NodeId> deciding;
+  for (NodeId node = 0; node < scene.show.nodes.size(); ++node) {
+    if (scene.show.nodes[node].votes() && scene.show.nodes[node].seat < seats) deciding.push_back(node);
+  }
+  alarms.push_back(
+      {"deciding-voters", Cause::no_backup, Severity::warning, "The show's voters need a reset",
+       fmt::format(
+           "Only {} of its {} voters can rule out a second lock: {}. Without most of those, clocks say holdover.",
+           seats, voters, some_names(scene.show, deciding)),
+       "Between shows, with every box on: make a backup, run `corvane show reset` with a file that has at "
+       "most 16 voters, and restore the backup."});
+}
+
 void find_reserve(const Scene& scene, std::vector<Alarm>& alarms) {
   if (!scene.grandmaster) {
     for (Alarm& alarm : alarms) {
@@ -343,6 +361,7 @@ std::vector<std::string> notes_on_clocks(const Scene& scene, std::span<const Nod
 
 void find_clock_trouble(const Scene& scene, std::vector<Alarm>& alarms) {
   find_reserve(scene, alarms);
+  find_undeciding_voters(scene, alarms);
   find_adrift(scene, alarms);
   find_wrong_calendars(scene, alarms);
   find_grown_round_trips(scene, alarms);

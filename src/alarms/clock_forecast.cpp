@@ -39,13 +39,14 @@ std::vector<show::TimeReach> reach_under(const Premise& premise, const show::Fai
   for (show::TimeReach& each : reach) {
     each.has_grandmaster = each.part == largest;
     each.voters = each.has_grandmaster ? reach.size() : 0;
+    each.is_sure = each.has_grandmaster;
   }
   return reach;
 }
 
-LockState state_with(const show::TimeReach& reach, std::size_t electorate) {
+LockState state_with(const show::TimeReach& reach, std::size_t electorate, bool is_declared) {
   if (!reach.is_cabled || 2 * reach.voters <= electorate) return LockState::unlocked;
-  return reach.has_grandmaster ? LockState::locked : LockState::holdover;
+  return reach.has_grandmaster && (reach.is_sure || is_declared) ? LockState::locked : LockState::holdover;
 }
 
 const char* why_not_locked(const show::TimeReach& reach) {
@@ -82,8 +83,12 @@ std::vector<ClockForecast> forecast_clocks(const Premise& premise) {
     if (report->clock.state == LockState::unlocked && !std::ranges::binary_search(cannot_lock, node)) continue;
 
     // A clock that follows a leader without most of the voters has been told that the rest are off.
-    const std::size_t electorate = 2 * now[node].voters > all_voters ? all_voters : now[node].voters;
-    const auto state = [&](const std::vector<show::TimeReach>& reach) { return state_with(reach[node], electorate); };
+    const bool is_declared =
+        2 * now[node].voters <= all_voters || (!now[node].is_sure && report->clock.state == LockState::locked);
+    const std::size_t electorate = is_declared ? now[node].voters : all_voters;
+    const auto state = [&](const std::vector<show::TimeReach>& reach) {
+      return state_with(reach[node], electorate, is_declared);
+    };
     if (state(then_at_worst) < state(then)) {
       clocks.push_back({ClockOutcome::uncertain, node, "its time would depend on a link that is impaired or unseen"});
     } else if (state(then) < state(now)) {

@@ -236,6 +236,7 @@ class KindOfRun {
  public:
   explicit KindOfRun(const show::Show& file)
       : any_address_(file.any_address),
+        has_our_switches_(file.has_our_switches),
         is_wall_clock_rehearsal_(file.is_wall_clock_rehearsal),
         has_kernel_stamps_(file.has_kernel_stamps),
         has_rehearsal_latency_(file.is_wall_clock_rehearsal && file.written_latency.has_value()),
@@ -245,9 +246,10 @@ class KindOfRun {
 
   Result<control::CompiledShow> compile_document(Bytes document) const {
     return show::from_document(document).map([&](show::Show&& show) {
-      const bool is_from_elsewhere = (any_address_ && !show.any_address) ||
-                                     show.is_wall_clock_rehearsal != is_wall_clock_rehearsal_ ||
-                                     show.has_kernel_stamps != has_kernel_stamps_ || is_unmarked_rehearsal(show);
+      const bool is_from_elsewhere =
+          (any_address_ && (!show.any_address || (show.has_our_switches && !has_our_switches_))) ||
+          show.is_wall_clock_rehearsal != is_wall_clock_rehearsal_ || show.has_kernel_stamps != has_kernel_stamps_ ||
+          is_unmarked_rehearsal(show);
       control::CompiledShow compiled = compile_with(std::move(show), {document.begin(), document.end()});
       compiled.is_from_elsewhere = is_from_elsewhere;
       return compiled;
@@ -269,6 +271,7 @@ class KindOfRun {
         show.timing.filter = timing_.filter;
       }
       show.any_address |= any_address_;
+      show.has_our_switches = has_our_switches_;
       show::assign_identities(show);
       return compile(std::move(show));
     });
@@ -292,6 +295,7 @@ class KindOfRun {
   }
 
   bool any_address_;
+  bool has_our_switches_;
   bool is_wall_clock_rehearsal_;
   bool has_kernel_stamps_;
   bool has_rehearsal_latency_;

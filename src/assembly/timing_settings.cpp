@@ -7,6 +7,7 @@
 
 #include "base/random.hpp"
 #include "show/identity.hpp"
+#include "show/voters.hpp"
 #include "timing/settings.hpp"
 
 namespace corvane::assembly {
@@ -163,6 +164,7 @@ timing::Settings timing_settings(const show::Show& show, NodeId node) {
     ++settings.voters;
     settings.voter_list += Random(show::identity_of(other)).fork(other.seat).next();
   }
+  settings.shows_copies = settings.voters > timing::kMostHeldSeats && show::deciding_seats(show) == settings.voters;
   if (self.votes() || self.is_grandmaster()) count_grandmasters(show, node, settings);
   settings.pledgers = pledgers_of(show, self, settings.voters);
   return settings;

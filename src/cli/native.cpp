@@ -23,6 +23,7 @@
 #include "show/names.hpp"
 #include "show/traffic.hpp"
 #include "show/tree.hpp"
+#include "show/voters.hpp"
 #include "show/words.hpp"
 
 namespace corvane::cli {
@@ -41,6 +42,7 @@ struct Arguments {
   bool log_json = false;
   RunNative run;
   bool owns_process = true;
+  bool is_rehearsal = false;
 };
 
 std::atomic<int> interrupted = 0;  // the signal may come on any thread
@@ -169,6 +171,13 @@ Result<> add_controller(const assembly::Boot& boot, const ControllerArguments& o
   });
 }
 
+/// A box whose show has a controller may be a new one in an old show, so only its controller counts the voters.
+Result<> admit_new_show(const show::Show& file, bool controls, const Arguments& arguments) {
+  const bool founds = controls || std::ranges::count(file.nodes, show::Role::controller, &show::Node::role) == 0;
+  return assembly::admit(file).and_then(
+      [&] { return founds && !arguments.is_rehearsal ? show::check_voters_of_real_show(file) : Result<>(); });
+}
+
 Result<Exit> run_native(const std::string& name, ControllerArguments& office, const Arguments& arguments) {
   const PerLeg<std::string>& interfaces = arguments.options.interfaces;
   if (arguments.is_whole_box && (arguments.show.empty() || interfaces.blue.empty()))
@@ -203,7 +212,7 @@ Result<Exit> run_native(const std::string& name, ControllerArguments& office, co
     const Result<NodeId> node = file.and_then([&](const show::Show& it) { return find_node(it, name, arguments); });
     if (!node && !disk_will_do) return tl::unexpected(node.error());
     // A plant that is in service must be able to start again.
-    if (const Result<> room = node ? assembly::admit(*file) : Result<>();
+    if (const Result<> room = node ? admit_new_show(*file, controls, arguments) : Result<>();
         !room && !disk_will_do && !(controls && show_in_store(office, arguments.show)))
       return fail("{}: {}", arguments.show.string(), room.error().message);
     if (node) boot.file = &*file;
@@ -305,8 +314,10 @@ NativeAction declare_native(CLI::App& options, assembly::OpenServices open_servi
   // This shows how a lock or a stream was lost; its cost was not measured. Off, because it fills the log. Turn it on
   // while tracing a fault at one node. The journal has no entry on it; the nearest is journal/native-world.md.
   options.add_flag("--verbose", arguments->verbose, "Log the clock's bound and all counters each second");
-  return [arguments](const std::string& name, ControllerArguments& office, const std::filesystem::path& config) {
+  const CLI::Option* probe = options.get_option_no_throw("--probe");
+  return [arguments, probe](const std::string& name, ControllerArguments& office, const std::filesystem::path& config) {
     arguments->config = config;
+    arguments->is_rehearsal = probe && probe->count() > 0;
     return run_native(name, office, *arguments);
   };
 }

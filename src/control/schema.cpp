@@ -67,7 +67,6 @@ CORVANE_FIELDS(timing::RoundTrip, acceptances, shortest_ns);
 CORVANE_FIELDS(timing::ProvenPathError, error_ns, reach_ns);
 CORVANE_FIELDS(timing::RememberedLink, port, neighbour, round_trip, conviction);
 CORVANE_FIELDS(timing::Seat, generation, holder, settled, away, request, defended, known_to);
-CORVANE_FIELDS(timing::AddedSeats, voter_list, seats);
 CORVANE_FIELDS(timing::LinkMemory, venue, links, completed_replacement, declaration, declared_on, voter_list,
                is_list_confirmed, seats);
 
@@ -84,7 +83,7 @@ CORVANE_FIELDS(timing::PortSettings, calibration, switches_between, unaware_betw
 CORVANE_FIELDS(timing::Pledgers, own, count, list);
 CORVANE_FIELDS(timing::Settings, identity, role, priority1, priority2, has_reference, ports, voter, voters,
                added_voters, voter_list, replacement, replaced_seats, grandmaster, grandmasters, is_from_file,
-               is_catching_up, has_devices, pledgers, stamp_noise, profile);
+               is_catching_up, shows_copies, has_devices, pledgers, stamp_noise, profile);
 CORVANE_FIELDS(ShowId, uid, version, digest);
 CORVANE_FIELDS(Input, source, wav, wav_name, card_inputs, labels);
 CORVANE_FIELDS(FileRoute, name, route, backup_name);
@@ -151,7 +150,6 @@ CORVANE_CODEC(SwitchSettings, mapped::SwitchSettings);
 CORVANE_CODEC(NodeSettings, mapped::NodeSettings);
 CORVANE_CODEC(SettingsRecord, mapped::SettingsRecord);
 CORVANE_CODEC(KeyGeneration, mapped::KeyGeneration);
-CORVANE_CODEC(timing::AddedSeats, mapped::AddedSeats);
 CORVANE_CODEC(timing::LinkMemory, mapped::LinkMemory);
 CORVANE_CODEC(Keyring, mapped::Keyring);
 CORVANE_CODEC(std::uint64_t, mapped::Number);

@@ -63,7 +63,6 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   bool is_at_ease() const override { return at_ease_; }
 
   void hear_notice(const Notice& notice);
-  void share_seats(timing::AddedSeats& added) { timekeeper_.share_seats(added); }
 
  private:
   void set_senders(const DeviceConfig& config);

@@ -10,12 +10,6 @@ namespace {
 /// Any box of the plant can forge a beacon, and every report goes to every controller.
 constexpr std::size_t kMostControllers = 8;
 
-/// One beacon is overdue.
-constexpr Duration kInTouchFor = control::kStatusReportInterval + 200ms;
-
-/// A controller that has just come back has yet to tell the receivers, and to take the applies that waited for it.
-constexpr Duration kInTouchAfter = 3s;
-
 platform::Platform with_disk(const platform::Platform& platform, platform::Disk& disk) {
   platform::Platform copy{platform.clock, platform.converters, platform.reporter,
                           disk,           platform.keys,       platform.entropy};
@@ -81,18 +75,10 @@ bool ManagedHost::on_beacon(Leg leg, const wire::Datagram& datagram, LocalTime a
   addresses_.learn(controller, leg, datagram.source.address, std::min(arrived, platform_.clock.now()));
   const bool has_restarted = std::exchange(beacons_[controller], beacon).life != beacon.life;
   if (has_restarted) client_.prompt(platform_.clock.now());
-  note_beacon(has_restarted);
   if (!is_new) return true;
   client_.set_controllers(addresses_.peers());
   if (running_) follow(*running_);
   return true;
-}
-
-void ManagedHost::note_beacon(bool has_restarted) {
-  if (!client_.is_answered()) return;
-  const LocalTime now = platform_.clock.now();
-  if (std::exchange(last_beacon_, now) < now - kInTouchFor || has_restarted) in_touch_since_ = now;
-  has_been_in_steady_touch_ |= now - in_touch_since_ >= kInTouchAfter;
 }
 
 void ManagedHost::on_departure(Leg leg, platform::StampTag tag, LocalTime departed) {
@@ -105,7 +91,7 @@ void ManagedHost::on_carrier(Leg leg, bool up) {
 }
 
 LocalTime ManagedHost::run() {
-  if (std::exchange(stirred_, false)) share_seats();
+  stirred_ = false;
   const LocalTime now = platform_.clock.now();
   disk_.poll(now);
   if (link_disk_) link_disk_->poll(now);
@@ -123,11 +109,6 @@ LocalTime ManagedHost::run() {
   const LocalTime client_due = client_.run(now);
   return std::min(
       {host_due, client_due, disk_.next_poll(now), link_disk_ ? link_disk_->next_poll(now) : LocalTime::never()});
-}
-
-void ManagedHost::share_seats() {
-  if (!running_ || running_->timing.added_voters == 0) return;
-  device_ ? device_->share_seats(client_.added_seats()) : grandmaster_->timekeeper().share_seats(client_.added_seats());
 }
 
 DeviceConfig ManagedHost::device_config(const control::NodeSettings& settings) const {
@@ -160,9 +141,7 @@ void ManagedHost::follow(control::NodeSettings settings) {
   settings.timing.is_from_file =
       settings.has_controller ? settings.show.version == 0 : client_.may_have_had_other_voters();
   // A file is known to be behind only once the disk has shown other voters.
-  settings.timing.is_catching_up = settings.timing.is_from_file
-                                       ? !settings.has_controller && client_.has_read_disk()
-                                       : settings.timing.added_voters > 0 && !has_been_in_steady_touch_;
+  settings.timing.is_catching_up = settings.timing.is_from_file && !settings.has_controller && client_.has_read_disk();
   if (!running_ || running_->show != settings.show || running_->uid != settings.uid) {
     if (on_settings_) on_settings_(settings);
   }

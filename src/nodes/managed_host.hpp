@@ -39,9 +39,7 @@ class ManagedHost final : public platform::Host {
  private:
   void on_notice(const wire::Datagram& datagram);
   bool on_beacon(Leg leg, const wire::Datagram& datagram, LocalTime arrived);
-  void note_beacon(bool has_restarted);
   void follow(control::NodeSettings settings);
-  void share_seats();
   void stop();
   void start(const control::NodeSettings& settings);
   DeviceConfig device_config(const control::NodeSettings& settings) const;
@@ -56,9 +54,6 @@ class ManagedHost final : public platform::Host {
   platform::Platform platform_;          ///< with the part of the disk that holds the routes
   AddressBook addresses_;
   std::map<Uid, control::Beacon> beacons_;  ///< the last from each controller
-  LocalTime in_touch_since_;
-  bool has_been_in_steady_touch_ = false;
-  std::optional<LocalTime> last_beacon_;
   RouteOutlet outlet_;
   control::ShowClient client_;
 

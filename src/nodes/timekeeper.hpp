@@ -45,8 +45,6 @@ class Timekeeper : private timing::Transmitter {
     return button != platform::Button::take_over || protocol_.can_take_over(clock_.now());
   }
 
-  void share_seats(timing::AddedSeats& added) { protocol_.share_seats(added, clock_.now()); }
-
   /// How the hardware's clocks run. They are set only once, so a node that takes another's place inherits them.
   struct Clocks {
     std::optional<Timeline> clock;

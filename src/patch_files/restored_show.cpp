@@ -85,12 +85,8 @@ class ShowRestorer {
   Result<RestoredShow> run(const HeardBoxes& heard) && {
     keep_identities();
     place_boxes(heard);
-    keep_votes(/*may_gain=*/true);
+    keep_votes();
     Result<Show> next = revise(running_, saved_);
-    if (!next) {
-      keep_votes(/*may_gain=*/false);
-      next = revise(running_, saved_);
-    }
     if (!next) return tl::unexpected(next.error());
     RestoredShow restored{
         {}, differences(running_, *next), std::move(notes_), streams_with_other_sound(running_, *next)};
@@ -125,14 +121,12 @@ class ShowRestorer {
     }
   }
 
-  /// A plant keeps its voters for life, and gains some only with a grandmaster.
-  void keep_votes(bool may_gain) {
+  /// A plant keeps its voters for life.
+  void keep_votes() {
     for (std::size_t each = 0; each < nodes_.size(); ++each) {
       Node& node = saved_.nodes[each];
       const Node* now = nodes_[each];
-      const bool votes = now && now->voter;
-      if (may_gain && node.voter && !votes) continue;
-      node.voter = votes;
+      node.voter = now && now->voter;
       node.voter_in_file = now ? now->voter_in_file : std::nullopt;
     }
   }

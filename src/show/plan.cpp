@@ -8,6 +8,7 @@
 #include "show/backups.hpp"
 #include "show/latency.hpp"
 #include "show/units.hpp"
+#include "show/voters.hpp"
 
 namespace corvane::show {
 namespace {
@@ -50,6 +51,8 @@ std::vector<std::string> warnings_of(const Plan& plan) {
   const auto votes = [](const Node& node) { return node.role == Role::network_switch && node.votes(); };
   if (std::ranges::any_of(show.nodes, votes))
     warnings.emplace_back("a switch is a voter, and on real gear it will never vote; take away its `voter = true`");
+  if (const Result<> few = check_voters_of_real_show(show); !few)
+    warnings.push_back("only a rehearsal can begin from this file: " + few.error().message);
   return warnings;
 }
 

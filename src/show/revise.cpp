@@ -295,29 +295,6 @@ Result<> check_quorum(const Show& current, const Show& next) {
   return {};
 }
 
-/// An edit that adds a grandmaster, and writes `voter = true` on a node that has no vote, seats all the file's voters.
-Result<> add_voters(const Show& current, const Show& file, const Positions& positions, Show& next) {
-  bool adds_grandmaster = false;
-  const Node* asking = nullptr;
-  for (std::size_t each = 0; each < file.nodes.size(); ++each) {
-    adds_grandmaster |= positions[each] >= current.nodes.size() && file.nodes[each].is_grandmaster();
-    if (file.nodes[each].voter_in_file == true && !next.nodes[positions[each]].voter) asking = &file.nodes[each];
-  }
-  if (!adds_grandmaster || !asking) return {};
-  auto seats = static_cast<std::uint16_t>(std::ranges::count_if(current.nodes, &Node::voter));
-  const auto first_seats = seats - std::ranges::count_if(current.nodes, &Node::is_added_voter);
-  for (std::size_t each = 0; each < file.nodes.size(); ++each) {
-    Node& node = next.nodes[positions[each]];
-    if (!file.nodes[each].voter || node.voter) continue;
-    if (seats >= timing::room_for_seats(static_cast<std::uint16_t>(first_seats)))
-      return fail("\"{}\" cannot gain a vote, as this show has no room for more voters; leave its `voter` out",
-                  asking->name);
-    node.voter = node.is_added_voter = true;
-    node.seat = seats++;
-  }
-  return {};
-}
-
 /// A show keeps its voters for life. A file that is silent about them leaves them as they are.
 Result<> check_votes(const Show& current, const Show& file, const Positions& positions, const Show& next) {
   const bool has_new_rule = file.voters_in_file && file.voters_in_file != current.voters_in_file;
@@ -458,6 +435,7 @@ void keep_kind_of_run(const Show& current, Show& next) {
   if (current.transport && (!next.transport || next.transport->changes <= current.transport->changes))
     next.transport = current.transport;
   next.any_address = current.any_address;
+  next.has_our_switches = current.has_our_switches;
   next.is_wall_clock_rehearsal = current.is_wall_clock_rehearsal;
   next.has_kernel_stamps = current.has_kernel_stamps;
 }
@@ -475,6 +453,18 @@ void copy_card_inputs(const Show& matched, const Positions& streams, Show& next)
 
 /// For a file that no apply would take. Only the devices' uids, the boxes' places, the card inputs and the crew's
 /// labels are carried over, as by an apply.
+/// Gives the show the file's voters, if some of its own cannot decide a lock.
+void reset_voters(const Show& current, const Show& file, Show& next) {
+  if (deciding_seats(current) == std::ranges::count_if(current.nodes, &Node::voter)) return;
+  const Positions positions = match(current.nodes, file.nodes);
+  for (Node& node : next.nodes) node.voter = node.is_added_voter = false;
+  for (std::size_t each = 0; each < positions.size(); ++each) {
+    next.nodes[positions[each]].voter = file.nodes[each].voter;
+    next.nodes[positions[each]].seat = file.nodes[each].seat;
+  }
+  next.voters_in_file = file.voters_in_file;
+}
+
 Result<Show> begin_from(const Show& current, const Show& file, std::uint32_t birth) {
   const Positions nodes = match(current.nodes, file.nodes);
   const Positions streams = match(current.streams, file.streams);
@@ -570,7 +560,6 @@ Result<Show> revise(const Show& current, const Show& file, std::uint32_t birth) 
       .and_then([&] { return check_renames(current.streams, file.streams, streams); })
       .and_then([&] { return check_passed_names(current, file, nodes); })
       .and_then([&] { return check_card_inputs(next); })
-      .and_then([&] { return add_voters(current, file, nodes, next); })
       .and_then([&] { return check_votes(current, file, nodes, next); })
       .and_then([&] { return check_groups(file, streams, next); })
       .map([&] {
@@ -582,6 +571,7 @@ Result<Show> revise(const Show& current, const Show& file, std::uint32_t birth) 
 Result<Show> reset(const Show& current, const Show& file, std::uint32_t birth) {
   Result<Show> next = revise(current, file, birth);
   if (!next && file.uid != current.uid) return next;
+  if (next) reset_voters(current, file, *next);
   if (!next) next = begin_from(current, file, birth);
   if (!next) return next;
   for (Node& node : next->nodes) {

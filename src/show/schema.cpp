@@ -22,7 +22,7 @@ CORVANE_FIELDS(show::Route, receiver, media, foreign_backup);
 CORVANE_FIELDS(show::ForeignRoute, name, route);
 CORVANE_FIELDS(show::Show, transport, groups, name, start, latency, rehearsal_latency, skew_window, stamp_noise, venue,
                surveyed, timing, nodes, links, streams, routes, foreign_routes, uid, was, any_address, latency_change,
-               dscp, is_wall_clock_rehearsal, has_kernel_stamps, voters_in_file, written_latency);
+               dscp, is_wall_clock_rehearsal, has_kernel_stamps, voters_in_file, written_latency, has_our_switches);
 
 CORVANE_CODEC(show::Show, show::proto::Show);
 

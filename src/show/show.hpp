@@ -207,6 +207,7 @@ struct Show {
   // How a rehearsal was started. A file that a client sends is adjusted as the first file was.
   bool is_wall_clock_rehearsal = false;
   bool has_kernel_stamps = false;
+  bool has_our_switches = false;  ///< in spite of `any_address`. It is set only where it matters: with over 16 voters
 
   std::optional<Voters> voters_in_file{};  ///< if the file has `voters`, and no option overruled that
 

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "show/tree.hpp"
+#include "timing/seat.hpp"
 
 namespace corvane::show {
 namespace {
@@ -174,6 +175,21 @@ void choose_voters(Show& show, Voters rule) {
   for (std::uint16_t seat = 0; const NodeId id : voters) show.nodes[id].seat = seat++;
 }
 
+std::uint16_t deciding_seats(const Show& show) {
+  const auto first = std::ranges::count_if(show.nodes, [](const Node& it) { return it.voter && !it.is_added_voter; });
+  const auto hides_boxes = [](const Node& it) { return it.role == Role::network_switch && it.forwards_ptp(); };
+  const bool shows_copies =
+      (!show.any_address || show.has_our_switches) && std::ranges::none_of(show.nodes, hides_boxes);
+  return static_cast<std::uint16_t>(shows_copies ? first : std::min<std::ptrdiff_t>(first, timing::kMostHeldSeats));
+}
+
+Result<> check_voters_of_real_show(const Show& file) {
+  const auto voters = std::ranges::count_if(file.nodes, &Node::voter);
+  if (voters <= timing::kMostHeldSeats) return {};
+  return fail("it has {} voters, and a new show on real gear can have {}; leave out `voters` and the `voter` lines",
+              voters, timing::kMostHeldSeats);
+}
+
 void choose_keepers(Show& show) {
   const auto is_named = [](const Node& node) { return !node.removed && node.keeper_in_file == true; };
   const bool names_any = std::ranges::any_of(show.nodes, is_named);
@@ -222,14 +238,18 @@ std::vector<TimeReach> time_reach(const Show& show, const Failure& failure) {
   }
 
   std::vector<std::size_t> voters(show.nodes.size());
+  std::vector<std::size_t> deciding(show.nodes.size());
+  const std::size_t seats = deciding_seats(show);
   std::vector<bool> has_grandmaster(show.nodes.size());
   for (NodeId id = 0; id < parts.size(); ++id) {
     voters[part_of(id)] += show.nodes[id].voter;
+    deciding[part_of(id)] += show.nodes[id].voter && show.nodes[id].seat < seats;
     if (show.nodes[id].is_grandmaster()) has_grandmaster[part_of(id)] = true;
   }
   std::vector<TimeReach> reach(show.nodes.size());
   for (NodeId id = 0; id < reach.size(); ++id)
-    reach[id] = {part_of(id), cabled[id], has_grandmaster[part_of(id)], voters[part_of(id)]};
+    reach[id] = {part_of(id), cabled[id], has_grandmaster[part_of(id)], voters[part_of(id)],
+                 2 * deciding[part_of(id)] > seats};
   return reach;
 }
 
@@ -240,7 +260,7 @@ LockLoss lock_loss(const Show& show, const Failure& failure) {
   for (const NodeId id : nodes_of(show, Role::device)) {
     if (!reach[id].is_cabled) continue;
     ++loss.powered;
-    loss.unlocked += !reach[id].has_grandmaster || 2 * reach[id].voters <= all_voters;
+    loss.unlocked += !reach[id].has_grandmaster || 2 * reach[id].voters <= all_voters || !reach[id].is_sure;
   }
   return loss;
 }

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/result.hpp"
 #include "show/show.hpp"
 
 namespace corvane::show {
@@ -13,6 +14,13 @@ void choose_voters(Show& show, Voters rule);
 
 /// Sets `keeper` on every node, once the voters are chosen. Those that have it already stay keepers where they can.
 void choose_keepers(Show& show);
+
+/// A lock needs most of the first so many seats, besides most of all. They are fewer than all in a show that an earlier
+/// build gave more voters, and in one with too many voters to keep their holders, unless every switch is ours.
+std::uint16_t deciding_seats(const Show& show);
+
+/// Fails for a file with more voters than a new show may have on real gear.
+Result<> check_voters_of_real_show(const Show& file);
 
 /// Whether an edit of a node puts another box in a voter's place.
 inline bool gives_vote_to_spare(const Node& before, const Node& after) {
@@ -32,6 +40,7 @@ struct TimeReach {
   bool is_cabled = false;  ///< of a host: it has power and a working cable
   bool has_grandmaster = false;
   std::size_t voters = 0;
+  bool is_sure = false;  ///< those include most of the deciding_seats()
 };
 
 /// By node.

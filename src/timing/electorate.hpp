@@ -46,6 +46,10 @@ class Electorate {
   void update(LocalTime now);
 
   bool is_quorum(const VoterSet& votes) const;
+  /// Under a declaration, the crew has vouched that no other part has one.
+  bool is_sure_quorum(const VoterSet& votes) const {
+    return in_force_ ? is_quorum(votes) : seats_.is_sure_quorum(votes);
+  }
   bool is_in_force() const { return in_force_.has_value(); }
 
   /// True if a declaration is in force that no box has answered for this clock's seat.

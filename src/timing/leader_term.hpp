@@ -47,7 +47,7 @@ struct LeaderTerm {
   bool failing = false;    ///< none of its leader's links is good enough for a lock, so a backup should take over
   bool is_guess = false;   ///< its acting leader's own time is only a guess, so no follower's can be more
   bool has_rival = false;  ///< its leader has only a file, and a leader with a quorum of other voters is heard
-  bool has_doubted_voters = false;   ///< the disk of one of its clocks shows that the show has had other voters
+  bool has_doubted_voters = false;   ///< its quorum is not sure, or a clock's disk shows other voters
   std::uint32_t replaced_seats = 0;  ///< as in its leader's settings
   ShowTime pulsed_at{};  ///< when its latest pulse was sent. It is not on the wire, as a claim's estimate gives it
 

@@ -505,9 +505,7 @@ Duration PtpClock::time_waited(LocalTime now) const {
 /// A switch hears no vote that is sent outside PTP, and so no table under a stock leader.
 bool PtpClock::lacks_quorum() const {
   if (settings_.role == ClockRole::boundary && election_.led_by_stock_clock()) return false;
-  // A leader has no outputs, and is in step with its own time whoever else may vote.
-  const bool may_have_other_voters = electorate_.seats().has_only_a_file() || election_.had_doubted_voters();
-  return lacks_stock_quorum_ || (may_have_other_voters && !election_.leading());
+  return lacks_stock_quorum_ || electorate_.seats().has_only_a_file() || election_.had_doubted_voters();
 }
 
 /// News of a rival ends when the leader is given the rival's voters. The quorum that it had until then warrants

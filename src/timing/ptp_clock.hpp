@@ -71,7 +71,6 @@ class PtpClock {
   void recall_round_trips(const LinkMemory& stored);
 
   /// For the controller, and from it.
-  void share_seats(AddedSeats& added, LocalTime now) { electorate_.seats().share(added, now); }
 
   /// The serial of the declaration that it holds, or zero.
   std::uint32_t declaration() const { return electorate_.declaration().serial; }

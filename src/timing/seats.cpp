@@ -12,9 +12,6 @@ constexpr Duration kAskAgain = 2s;
 /// News is repeated for this long, and then for as long as a master's table shows that it has not arrived.
 constexpr Duration kRepeatNews = 2 * kInterval;
 
-/// A controller in reach brings an old disk up to date within this long of power-up.
-constexpr Duration kCatchingUp = 3s;
-
 constexpr std::uint32_t bit_of(std::uint16_t place) { return place < kMostHeldSeats ? 1u << place : 0; }
 
 /// The result is the same in whichever order tables meet, and however old one of them is.
@@ -69,7 +66,7 @@ void Seats::hear(const std::optional<SeatTable>& heard, bool from_master, LocalT
 void Seats::note_changes(const SeatTable& before, LocalTime now) {
   for (std::size_t each = 0; each < kMostHeldSeats; ++each) {
     const Seat& seat = table_.seats[each];
-    if (seat == before.seats[each] || (seat.generation <= 1 && !seat.is_open() && each < settings_.voters)) continue;
+    if (seat == before.seats[each] || (seat.generation <= 1 && !seat.is_open())) continue;
     ++revision_;
     news_until_ = now + kRepeatNews;
   }
@@ -79,16 +76,12 @@ bool Seats::may_vote() const {
   const bool is_first_box = settings_.replacement == 0 || !awaits_replacement();
   if (!has_held_seat()) return is_first_box && !may_be_a_copy_;
   const Seat& own = table_.seats[*settings_.voter];
-  if (own.generation == 0) return is_first_box && !is_added();
-  return own.holder == serial_ && (own.settled || (is_added() && own.generation == 1));
+  if (own.generation == 0) return is_first_box;
+  return own.holder == serial_ && own.settled;
 }
 
 void Seats::update(const Evidence& evidence, LocalTime now) {
   if (settings_.role != ClockRole::boundary && !settings_.is_from_file) confirm_list();
-  started_at_ = started_at_.value_or(now);
-  if (std::exchange(had_only_a_file_, settings_.is_from_file) || settings_.is_catching_up ||
-      now - *started_at_ < kCatchingUp)
-    added_before_ = settings_.added_voters;
   const SeatTable before = table_;
   if (has_held_seat()) {
     review_own_seat(evidence, now);
@@ -113,7 +106,7 @@ void Seats::review_own_seat(const Evidence& evidence, LocalTime now) {
   if (own.generation > 0 && own.holder == serial_) {
     keep(own, evidence, now);
   } else if (own.generation == 0 && (settings_.replacement == 0 || !awaits_replacement())) {
-    if (evidence.has_time) own = {1, serial_, !is_added(), evidence.away};
+    if (evidence.has_time) own = {1, serial_, true, evidence.away};
   } else if (!evidence.replaced) {
     request(own, evidence, now);
   }
@@ -145,18 +138,15 @@ void Seats::request(Seat& own, const Evidence& evidence, LocalTime now) {
   }
 }
 
-/// True if every grandmaster knows what `own` says, or every quorum has a voter that does.
+/// True if every grandmaster knows what `own` says, or every sure quorum has a voter that does.
 bool Seats::is_widely_known(const Seat& own) const {
   const bool can_tell =
       settings_.grandmasters > 0 && settings_.grandmasters <= kMostHeldSeats && !settings_.is_from_file;
   if (can_tell && own.known_to >> kMostHeldSeats == (1u << settings_.grandmasters) - 1) return true;
-  int seats = 0;
+  const std::uint16_t seats = deciding_seats(settings_);
   int knowing = 0;
-  for (std::uint16_t each = 0; each < kMostHeldSeats; ++each) {
-    if (each >= settings_.voters && !table_.seats[each].is_admitted()) continue;
-    ++seats;
+  for (std::uint16_t each = 0; each < seats; ++each)
     knowing += each != *settings_.voter && (own.known_to & bit_of(each)) != 0;
-  }
   return 2 * knowing >= seats;
 }
 
@@ -166,42 +156,11 @@ bool Seats::has_been_widely_known(const Seat& own, LocalTime now) {
   return widely_known_since_ && now - *widely_known_since_ > kLease + settings_.profile.grace;
 }
 
-/// A running clock hears of an added voter as that takes its seat, so that an apply costs no lock. One that has just
-/// started may have lost that news with its disk, as may all its neighbours, and so it goes by the show.
-bool Seats::exists(std::uint16_t added_seat) const {
-  return table_.seats[added_seat].generation > 0 ||
-         added_seat < settings_.voters + std::min(added_before_, settings_.added_voters);
-}
+bool Seats::is_quorum(const VoterSet& votes) const { return 2 * votes.size_below(count()) > count(); }
 
-std::uint16_t Seats::count() const {
-  std::uint16_t seats = settings_.voters;
-  for (std::uint16_t each = settings_.voters; each < kMostHeldSeats; ++each) seats += exists(each);
-  return seats;
-}
-
-bool Seats::is_quorum(const VoterSet& votes) const {
-  const std::size_t end = pledges_at(settings_.voters);
-  int cast = votes.size_before(end);
-  int seats = settings_.voters;
-  for (std::uint16_t each = settings_.voters; each < std::min<std::size_t>(8 * end, kMostHeldSeats); ++each) {
-    const Seat& seat = table_.seats[each];
-    // A seat that is still being added counts only against the leader, when it casts no vote.
-    if (!seat.is_admitted() && votes.contains(each)) {
-      --cast;
-    } else {
-      seats += exists(each);
-    }
-  }
-  return 2 * cast > seats;
-}
-
-void Seats::share(AddedSeats& added, LocalTime now) {
-  if (added.voter_list == table_.voter_list) {
-    SeatTable table{added.voter_list};
-    std::copy_n(added.seats.begin(), std::min(added.seats.size(), table.seats.size()), table.seats.begin());
-    hear(table, false, now);
-  }
-  added.take(table_.voter_list, table_.seats, settings_.voters);
+bool Seats::is_sure_quorum(const VoterSet& votes) const {
+  const std::uint16_t seats = deciding_seats(settings_);
+  return is_quorum(votes) && 2 * votes.size_below(seats) > seats;
 }
 
 void Seats::list(LinkMemory& into) const {

@@ -53,11 +53,13 @@ class Seats {
   }
   void confirm_list() { table_.confirmed = true; }
 
-  /// How many seats there are, with those that were added to the show and have been taken.
-  std::uint16_t count() const;
+  std::uint16_t count() const { return settings_.voters + settings_.added_voters; }
 
-  /// True if `votes` are a majority, whichever of the seats that are still being added another leader may count.
+  /// True if `votes` are a majority, which is enough to lead.
   bool is_quorum(const VoterSet& votes) const;
+
+  /// True if they are also a majority of the deciding_seats(), which no other part can have. A lock needs that.
+  bool is_sure_quorum(const VoterSet& votes) const;
 
   const SeatTable& table() const { return table_; }
 
@@ -67,17 +69,14 @@ class Seats {
   /// Changes whenever neighbours should be told at once.
   std::uint32_t revision() const { return revision_; }
 
-  /// Takes what the controller has kept, and adds what this clock knows.
-  void share(AddedSeats& added, LocalTime now);
-
   /// For the disk, and from it.
   void list(LinkMemory& into) const;
   void recall(const LinkMemory& stored);
 
  private:
-  bool has_held_seat() const { return settings_.voter && settings_.voters <= kMostHeldSeats; }
-  bool is_added() const { return *settings_.voter >= settings_.voters; }
-  bool exists(std::uint16_t added_seat) const;
+  bool has_held_seat() const {
+    return settings_.voter && *settings_.voter < kMostHeldSeats && deciding_seats(settings_) <= kMostHeldSeats;
+  }
   bool awaits_replacement() const { return settings_.replacement != completed_replacement_; }
   bool is_widely_known(const Seat& own) const;
   bool has_been_widely_known(const Seat& own, LocalTime now);
@@ -96,10 +95,7 @@ class Seats {
   std::uint32_t revision_ = 0;
   LocalTime news_until_;
 
-  std::optional<LocalTime> started_at_;
-  bool had_only_a_file_ = false;
-  bool may_be_a_copy_ = false;      ///< in a show with too many voters to keep their holders
-  std::uint16_t added_before_ = 0;  ///< how many voters may have been added, and seated, before this clock started
+  bool may_be_a_copy_ = false;  ///< of a voter whose holder is not kept
 
   Seat requested_;  ///< as this box left it at its latest request
   LocalTime requested_at_;

@@ -87,20 +87,26 @@ struct Settings {
 
   std::optional<std::uint16_t> voter;  ///< this clock's place among the voters
   std::uint16_t voters = 0;            ///< how many the show began with. One that was added has a later place
-  std::uint16_t added_voters = 0;      ///< how many applies have added since
+  std::uint16_t added_voters = 0;      ///< how many an earlier build's applies added
   std::uint32_t voter_list = 0;        ///< a digest of who has which place. Another file may list other voters
   std::uint64_t replacement = 0;       ///< names the last apply that replaced or renamed this voter. Zero if none did
   std::uint32_t replaced_seats = 0;    ///< seat_mark() of each voter's replacement, together
   std::optional<std::uint16_t> grandmaster;  ///< this clock's place among the grandmasters
   std::uint16_t grandmasters = 0;            ///< how many there are. Zero if a replaced box may still lead unnoticed
   bool is_from_file = false;                 ///< a controller may have given the show other voters than these
-  bool is_catching_up = false;               ///< they came before this life had been in steady touch with a controller
+  bool is_catching_up = false;               ///< the box's disk shows that its file is behind
+  bool shows_copies = false;  ///< of too many voters to keep their holders: our switches show where each box is
   bool has_devices = false;
   Pledgers pledgers;
 
   Duration stamp_noise = 20ns;  ///< a timestamp is wrong by up to this much, either way
   Profile profile;
 };
+
+/// A lock needs most of the first so many seats. Every version of the show has those, and one box casts each vote.
+inline std::uint16_t deciding_seats(const Settings& settings) {
+  return settings.shows_copies ? settings.voters : std::min(settings.voters, kMostHeldSeats);
+}
 
 /// Whether a running clock can go from one to the other. If not, it must start again.
 inline bool can_change_live(const Settings& from, const Settings& to) {

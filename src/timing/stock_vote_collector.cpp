@@ -67,7 +67,7 @@ bool StockVoteCollector::has_quorum(const Electorate& electorate, LocalTime now)
   for (std::size_t seat = 0; seat < by_seat_.size(); ++seat) {
     if (counts(by_seat_[seat])) votes_.insert(static_cast<std::uint16_t>(seat));
   }
-  return counts(of_lone_clock_) || electorate.is_quorum(votes_);
+  return counts(of_lone_clock_) || electorate.is_sure_quorum(votes_);
 }
 
 }  // namespace corvane::timing

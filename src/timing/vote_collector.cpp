@@ -118,6 +118,7 @@ VoteCollector::Result VoteCollector::count(const AnnounceData& claim, const Elec
   if (has_no_vote || (settings_.voters == 0 && !settings_.has_devices))
     return {.confirmed = now, .unanimous = now, .has_device = true};
   Result result;
+  bool is_sure = false;
   result.has_device = settings_.pledgers.own && !claim.reign.has_time() && now - led_since_ >= kAlone;
   for (Duration age = kLease + settings_.profile.grace - 1ms; age > Duration{}; age -= kInterval) {
     collect(claim, ports, Pulse{now.ns} - age, now);
@@ -130,11 +131,15 @@ VoteCollector::Result VoteCollector::count(const AnnounceData& claim, const Elec
     result.has_listened |= ballot_.has_listened;
     result.doubts_voters |= ballot_.doubts_voters;
     if (!electorate.is_quorum(ballot_.voters) || ballot_.pulse > claim.pulse) break;
+    // A later quorum that is not sure must not prolong the locks that rest on a sure one.
+    if (is_sure && !electorate.is_sure_quorum(ballot_.voters)) break;
+    is_sure = electorate.is_sure_quorum(ballot_.voters);
     result.confirmed = LocalTime{ballot_.pulse.ns};
     if (voters >= electorate.seats().count()) result.unanimous = result.confirmed;
     if (pledges > 0 && pledges == settings_.pledgers.count && claim.reign.pledger_list == settings_.pledgers.list)
       result.pledged = result.confirmed;
   }
+  result.doubts_voters |= result.confirmed && !is_sure;
   ballot_.open(0);
   return result;
 }

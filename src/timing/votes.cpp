@@ -29,6 +29,11 @@ std::uint16_t VoterSet::size_before(std::size_t end) const {
   return static_cast<std::uint16_t>(total);
 }
 
+std::uint16_t VoterSet::size_below(std::uint16_t voter) const {
+  const unsigned last = voter / 8u < bits_.size() ? bits_[voter / 8] & ((1u << voter % 8) - 1) : 0;
+  return static_cast<std::uint16_t>(size_before(voter / 8) + std::popcount(last));
+}
+
 void Ballot::open(TermId id) {
   reign = id;
   pulse = Pulse::never();

@@ -32,6 +32,9 @@ class VoterSet {
   /// How many are in the bytes before `end`.
   std::uint16_t size_before(std::size_t end) const;
 
+  /// How many have a lower number than `voter`.
+  std::uint16_t size_below(std::uint16_t voter) const;
+
  private:
   std::vector<std::uint8_t> bits_;
   std::size_t first_ = 0;

@@ -104,11 +104,17 @@ TEST(Voters, CannotBeAddedByAnEdit) {
   EXPECT_THAT(next.error().message, testing::HasSubstr("cannot gain a vote"));
 }
 
-TEST(Voters, ThatAnEditAsksForWithANewGrandmasterAreAddedOrTheEditIsRefused) {
-  const Show next = revise(plant(2), asking_for_a_vote(3)).value();
-  EXPECT_THAT(voters_of(next), testing::IsSupersetOf(voters_of(plant(3))));
-  EXPECT_EQ(voters_of(revise(next, asking_for_a_vote(3)).value()), voters_of(next));
-  EXPECT_THAT(revise(plant(2), asking_for_a_vote(9)).error().message, testing::HasSubstr("cannot gain a vote"));
+TEST(Voters, CannotBeAddedWithANewGrandmasterEither) {
+  const Result<Show> next = revise(plant(2), asking_for_a_vote(3));
+  ASSERT_FALSE(next);
+  EXPECT_THAT(next.error().message, testing::HasSubstr("cannot gain a vote"));
+}
+
+TEST(Voters, ThatAnEarlierBuildAddedStayThroughAnEditAndBecomeOrdinaryByAReset) {
+  Show running = plant(2);
+  std::ranges::find(running.nodes, "gm-2", &Node::name)->is_added_voter = true;
+  EXPECT_EQ(deciding_seats(revise(running, plant(2)).value()), 2);
+  EXPECT_EQ(deciding_seats(reset(running, plant(2), 1).value()), 3);
 }
 
 TEST(Voters, CannotAllBeRemovedByAnEdit) {

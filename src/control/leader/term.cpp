@@ -32,8 +32,8 @@ Result<> Term::load(const Contents& store, LocalTime now) {
   Result<std::size_t> damaged = receivers_.load(store, now);
   if (!damaged) return tl::unexpected(damaged.error());
   *damaged += outcomes_.load(store, now) + memos_.load(store);
-  for (const char* key : {ShowLeader::kRegisterKey, ShowLeader::kSeatsKey})
-    *damaged += store.contains(key) && !format_of(store.at(key)) ? 1 : 0;
+  const auto record = store.find(ShowLeader::kRegisterKey);
+  *damaged += record != store.end() && !format_of(record->second) ? 1 : 0;
   if (*damaged > 0)
     damage_ = fmt::format("{} of the store's records were corrupt: routes and scenes come from the devices", *damaged);
   receivers_.follow(*show_.stored(), show_.is_founded(), false, now);

@@ -154,6 +154,13 @@ Verdict check_clocks(const ApplyFacts& facts, const ApplyCase& asked) {
     const auto host = std::ranges::find_if(show.members, &Member::has_settings);
     return host == show.members.end() ? timing::Settings{} : show.settings_of(host->node).timing;
   };
+  if (apply_of(asked).kind == ApplyShow::Kind::reset && !asked.is_rehearsal &&
+      timing_of(asked.next).voters > timing::kMostHeldSeats) {
+    return must_refuse(Refusal::invalid,
+                       fmt::format("a show can begin afresh with at most {} voters; leave `voters` and "
+                                   "the `voter` lines out of the file",
+                                   timing::kMostHeldSeats));
+  }
   const auto keys = timing::keys_that_restart(timing_of(facts.show).profile, timing_of(asked.next).profile);
   if (keys.empty()) return {};
   for (const auto& [uid, mirror] : facts.mirrors) {

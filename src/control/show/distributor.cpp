@@ -132,10 +132,6 @@ bool Distributor::add_version(const Box& box, proto::ShowDirective& directive) c
     directive.set_settings(field_of(encode(settings)));
     return true;
   }
-  if (!lacks_settings && !added_seats_.seats.empty()) {
-    directive.set_added_seats(field_of(encode(added_seats_)));
-    if (directive.added_seats() != report.added_seats()) return true;
-  }
   return lacks_copy || !report.answered() || report.stands_by();
 }
 

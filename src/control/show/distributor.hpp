@@ -45,9 +45,6 @@ class Distributor {
   /// While it is held back, boxes are only asked for their copies.
   void hold_back(bool is_held, LocalTime now);
 
-  /// The clocks' seats that applies have added. The leader passes them from box to box.
-  timing::AddedSeats& added_seats() { return added_seats_; }
-
   LocalTime send(LocalTime now);
 
  private:
@@ -72,7 +69,6 @@ class Distributor {
   std::set<Holder> copy_holders_;
   bool is_copied_ = false;
   bool is_held_ = false;
-  timing::AddedSeats added_seats_;
 
   std::optional<Register::Fetch> fetch_;
   proto::Copy fetched_;

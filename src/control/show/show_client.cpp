@@ -44,7 +44,6 @@ ShowClient::ShowClient(ShowClientSettings settings, std::uint64_t entropy, Outle
 }
 
 void ShowClient::hold(NodeSettings settings) {
-  if (settings.show.uid != runs().uid || settings.timing.voter_list != added_seats_.voter_list) added_seats_ = {};
   report().set_node(settings.uid);
   *report().mutable_runs() = to_proto(settings.show);
   report().set_saved(false);
@@ -215,9 +214,6 @@ void ShowClient::obey(const proto::ShowDirective& directive) {
     settings ? hold(std::move(*settings)) : report().set_not_understood(report().not_understood() + 1);
   }
   if (directive.version().show() == runs().uid) report().set_answered(true);
-  if (directive.added_seats().empty() || id_of(directive.version()) != runs()) return;
-  if (const auto seats = decode<timing::AddedSeats>(bytes_in(directive.added_seats())))
-    added_seats_.take(seats->voter_list, seats->seats);
 }
 
 /// True if the keeper's promise is now to this round.
@@ -276,7 +272,6 @@ LocalTime ShowClient::attend(LocalTime now) {
     // A copy in memory is better than none.
     if (!report().disk_works() && report().copy().digest() != copy_.id().digest())
       *report().mutable_copy() = copy_.id();
-    if (reported_seats_ != added_seats_) report().set_added_seats(field_of(encode(reported_seats_ = added_seats_)));
     for (const Uid controller : controllers_) transport_.send(controller, message_);
     report().clear_chunk();
     reported_at_ = now;

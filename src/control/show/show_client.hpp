@@ -96,9 +96,6 @@ class ShowClient {
   bool is_answered() const { return report().answered(); }
   bool is_saved() const { return report().saved(); }
 
-  /// What it reports of them, for its clock to read and add to.
-  timing::AddedSeats& added_seats() { return added_seats_; }
-
   /// Another box of its name has the place, so the node must not run.
   bool stands_by() const { return report().stands_by(); }
 
@@ -135,8 +132,6 @@ class ShowClient {
 
   std::optional<NodeSettings> settings_;
   std::optional<NodeSettings> passed_over_;  ///< the disk's, if the box was started with another show's file
-  timing::AddedSeats added_seats_;
-  timing::AddedSeats reported_seats_;
   std::optional<media::FilePlace> file_place_;
   proto::Copy copy_;
   proto::KeeperState keeper_;  ///< it is reported only once it is on the disk

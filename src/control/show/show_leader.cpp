@@ -118,9 +118,6 @@ ShowLeader::ShowLeader(const Context& context, Host& host, const Contents& store
       first_{
           context.file.uid, kFirstShowVersion,
           Random(context.compiler.digest(context.file.document)).fork(context.outlet.keys().ring().plant_id).next()} {
-  const auto seats = store.find(kSeatsKey);
-  if (seats != store.end())
-    distributor_.added_seats() = from_stored<timing::AddedSeats>(seats->second).value_or(timing::AddedSeats{});
   index();
   applies_.note_changes();
   // A retired key must not be believed for even a moment.
@@ -411,13 +408,6 @@ bool ShowLeader::hear(Leg leg, ControlTransport::Signer signer, proto::ShowRepor
   note_troubles(*box, now);
   if (auto correction = correct_files(boxes_, *box))
     context_.transport.send(signer.holder, std::move(*correction), signer, leg);
-  if (box->has_place() && box->runs() == id() && !box->report.added_seats().empty()) {
-    const auto seats = decode<timing::AddedSeats>(bytes_in(box->report.added_seats()));
-    if (seats && distributor_.added_seats().take(seats->voter_list, seats->seats)) {
-      has_unsaved_seats_ = true;
-      distributor_.schedule_all(now);
-    }
-  }
   if (const std::optional<proto::Copy> copy = chunk ? distributor_.take(signer.holder, *chunk, now) : std::nullopt) {
     std::optional<proto::RegisterValue> value =
         decrypt_copy(bytes_in(copy->bytes()), context_.outlet.keys().ring(), context_.compiler.read_old_copy);
@@ -502,7 +492,6 @@ LocalTime ShowLeader::run(LocalTime now) {
 
 void ShowLeader::begin_save(Transaction& transaction) {
   if (!register_.is_saved()) transaction[kRegisterKey] = to_stored(register_.record());
-  if (std::exchange(has_unsaved_seats_, false)) transaction[kSeatsKey] = to_stored(distributor_.added_seats());
   saving_ = id_of(register_.record().running());
   register_.begin_save();
 }

@@ -16,8 +16,7 @@ namespace corvane::control {
 /// One for each life of a leader. Only run() changes anything at a box that has its place.
 class ShowLeader {
  public:
-  static constexpr char kRegisterKey[] = "show";      ///< a proto::RegisterRecord
-  static constexpr char kSeatsKey[] = "added-seats";  ///< a timing::AddedSeats
+  static constexpr char kRegisterKey[] = "show";  ///< a proto::RegisterRecord
 
   using Host = ShowHost;
 
@@ -51,7 +50,7 @@ class ShowLeader {
   /// In place of run(). It keeps the views up to date, and changes nothing.
   LocalTime stand_by(LocalTime now);
 
-  bool has_unsaved() const { return !register_.is_saved() || has_unsaved_seats_; }
+  bool has_unsaved() const { return !register_.is_saved(); }
   void begin_save(Transaction& transaction);
   void end_save(LocalTime now);
 
@@ -148,7 +147,6 @@ class ShowLeader {
   bool was_vouched_for_ = false;         ///< it has been attached since it last took a version from the nodes
   bool has_read_keepers_ = false;
   bool has_closed_an_apply_ = false;
-  bool has_unsaved_seats_ = false;
   bool is_stirred_ = true;
   LocalTime review_at_;
   std::uint64_t sent_revision_ = 0;

@@ -36,5 +36,19 @@ TEST(OneOfManyVoters, VotesThoughItFirstComesWhileTheQuorumIsAway) {
   EXPECT_TRUE(stayed(run, "near-1", LockState::locked, 15s, 18s));
 }
 
+TEST(ManyVoters, LockNoSecondPartThoughItHasCopiesOfVoters) {
+  const Rehearsal run = night(R"({ at = "5s", do = "cut", link = "west-*.up" },
+    { at = "5s", for = "1s", do = "power-off", node = "spare", spare = "far-1" })");
+  EXPECT_TRUE(never_locked(run, "near-1", 6s, 18s));
+  EXPECT_TRUE(never_locked(run, "gm-main", 6s, 18s));
+  EXPECT_TRUE(stayed(run, "far-2", LockState::locked, 12s, 18s));
+}
+
+TEST(ManyVoters, SayHoldoverWithAMajorityThatLacksMostOfTheFirstSixteen) {
+  const Rehearsal run = night(R"({ at = "5s", do = "power-off", node = "far-{1..8}" })");
+  EXPECT_TRUE(stayed(run, "near-1", LockState::holdover, 7s, 18s));
+  EXPECT_TRUE(run.holds({checker::Promise::time, checker::Promise::status}));
+}
+
 }  // namespace
 }  // namespace corvane::test

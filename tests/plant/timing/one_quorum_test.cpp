@@ -468,24 +468,58 @@ TEST(ACopyOfAVoter, CastsNoSecondVoteBeyondACutAndCostsTheFirstNoneAfterwards) {
 const std::string kOneGrandmaster =
     edited(edited(kEastAndWest, R"(, { name = "gm-backup", switch = "west" })", ""), ", voter = true", "");
 
-TEST(AddedVoters, CostNoLockAndLetTheBackupLockOnOneSideOfASplit) {
+/// As an earlier build's apply left kOneGrandmaster, when it added the voters of the west.
+show::Show with_added_voters(const std::string& text = kEastAndWest) {
+  show::Show show = plant(text);
+  std::uint16_t seat = 1;
+  for (show::Node& node : show.nodes) {
+    node.is_added_voter = node.voter && node.name != "gm-main";
+    if (node.voter) node.seat = node.is_added_voter ? seat++ : 0;
+  }
+  return show;
+}
+
+TEST(AddedVoters, SayHoldoverWithoutTheFirstVotersAndLockAgainWithThem) {
+  for (const std::string& text : {kEastAndWest, kStock}) {
+    const Rehearsal run(with_added_voters(text), R"(
+      duration = "34s"
+      event = [{ at = "12s", for = "10s", do = "cut", link = "west-*.up" }])");
+    EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 10s, 12s));
+    EXPECT_TRUE(never_locked(run, "east-1", 13s, 22s));
+    for (const char* node : {"west-1", "gm-backup"}) EXPECT_TRUE(never_locked(run, node, 13s, 22s)) << node;
+    EXPECT_TRUE(stayed(run, "west-1", LockState::holdover, 18s, 22s));
+    EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 31s, 34s));
+  }
+}
+
+TEST(AddedVoters, LockWithoutTheFirstVotersOnceThoseAreDeclaredOff) {
+  const Rehearsal run(with_added_voters(), R"(
+    duration = "18s"
+    event = [{ at = "5s", do = "power-off", node = "gm-main" }, { at = "11s", do = "declare-off", node = "gm-backup" }])");
+  EXPECT_TRUE(never_locked(run, "east-1", 6s, 11s));
+  EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 15s, 18s));
+}
+
+TEST(AddedVoters, AreAsGoodAsAnyAfterAReset) {
+  const ShowFile file(kEastAndWest);
+  const Rehearsal run(with_added_voters(), fmt::format(R"(
+    duration = "22s"
+    event = [{{ at = "4s", do = "reset-show", file = "{}" }}, {{ at = "14s", do = "cut", link = "west-*.up" }}])",
+                                                       file.path()));
+  EXPECT_TRUE(never_locked(run, "east-1", 15s, 22s));
+  EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 18s, 22s));
+}
+
+TEST(AnApply, AddsNoVoterSoAnIslandOnOlderDisksIsTheOnlyPartThatLocks) {
   const ShowFile with_backup(kEastAndWest);
   const Rehearsal run(plant(kOneGrandmaster), fmt::format(R"(
     duration = "20s"
-    event = [{{ at = "4s", do = "apply-show", file = "{}" }}, {{ at = "10s", do = "cut", link = "west-*.up" }}])",
+    event = [{{ at = "4s", do = "apply-show", file = "{}" }}, {{ at = "10s", do = "cut", link = "west-*.up" }},
+             {{ at = "10s", for = "1s", do = "power-off", zone = "east", disk = "older" }}])",
                                                           with_backup.path()));
-  EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 3s, 10s));
-  EXPECT_TRUE(never_locked(run, "east-1", 11s, 20s));
-  EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 14s, 20s));
-}
-
-TEST(AddedVoters, AreCountedByTheChecker) {
-  const ShowFile with_backup(kEastAndWest);
-  const Rehearsal run(plant(kOneGrandmaster), fmt::format(R"(
-    duration = "28s"
-    event = [{{ at = "4s", do = "apply-show", file = "{}" }}, {{ at = "12s", do = "cut", link = "west-*.up" }}])",
-                                                          with_backup.path()));
-  EXPECT_TRUE(run.holds({status}));
+  EXPECT_EQ(run.facts<evidence::Told>("").at(0).outcome, control::Outcome::refused);
+  EXPECT_TRUE(never_locked(run, "west-1", 11s, 20s));
+  EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 17s, 20s));
 }
 
 TEST(ASpare, ThatCannotHaveItsSeatYetIsNotCountedByTheChecker) {
@@ -522,82 +556,6 @@ TEST(AReplacedBox, ThatStaysOnItsCablesSaysThatItHasNoTimeAndIsOwedNothing) {
   EXPECT_TRUE(never_locked(run, "west-desk", 5s, 26s));
   EXPECT_EQ(run.facts<ClockStatus>("west-desk").back().reason, timing::Reason::no_show_time);
   EXPECT_TRUE(run.holds({election, status, play}));
-}
-
-TEST(AddedVoters, CountAgainstAHalfThatHasLostItsDisksAndHasAController) {
-  const ShowFile with_backup(kEastAndWest);
-  for (const char* disk : {"empty", "older"}) {
-    const auto night = [&](std::string_view cut, std::string_view lost) {
-      return Rehearsal(plant(kOneGrandmaster), fmt::format(R"(
-        duration = "24s"
-        event = [{{ at = "4s", do = "apply-show", file = "{}" }}, {}
-                 {{ at = "12s", for = "1s", do = "power-off", {}, except = "controller", disk = "{}" }}])",
-                                                           with_backup.path(), cut, lost, disk));
-    };
-    const Rehearsal split = night(R"({ at = "12s", do = "cut", link = "west-*.up" },)", "zone = 'east'");
-    EXPECT_TRUE(never_locked(split, "east-1", 13s, 24s)) << disk;
-    EXPECT_TRUE(stayed(split, "west-1", LockState::locked, 16s, 24s)) << disk;
-    EXPECT_TRUE(stayed(night("", "node = '*'"), "east-1", LockState::locked, 18s, 24s)) << disk;
-  }
-}
-
-TEST(AddedVoters, CountAgainstAHalfOnOlderDisksHoweverLateItsControllerComes) {
-  const ShowFile with_backup(kEastAndWest);
-  for (std::uint64_t seed = 1; seed <= 12; ++seed) {  // Each draws how old the disks are.
-    worlds::RunOptions options;
-    options.seed = seed;
-    const Rehearsal run(plant(kOneGrandmaster),
-                        fmt::format(R"(
-      duration = "30s"
-      event = [{{ at = "4s", do = "apply-show", file = "{}" }}, {{ at = "12s", do = "cut", link = "west-*.up" }},
-               {{ at = "12s", for = "1s", do = "power-off", zone = "east", except = "controller", disk = "older" }},
-               {{ at = "12s", for = "6s", do = "power-off", node = "controller" }}])",
-                                    with_backup.path()),
-                        options);
-    EXPECT_TRUE(never_locked(run, "east-1", 22s, 30s)) << seed;
-    EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 16s, 30s)) << seed;
-  }
-}
-
-TEST(AddedVoters, KeepTheirVotesByTheControllersStoreWhenTheFirstVoterIsGoneAndEveryClockLosesItsDisk) {
-  const ShowFile with_backup(kEastAndWest);
-  for (const char* controller : {"", "{ at = '13s', for = '1s', do = 'power-off', node = 'controller' },"}) {
-    const Rehearsal run(plant(kOneGrandmaster), fmt::format(R"(
-      duration = "26s"
-      event = [{{ at = "4s", do = "apply-show", file = "{}" }}, {{ at = "12s", do = "power-off", node = "gm-main" }}, {}
-               {{ at = "13s", for = "1s", do = "power-off", node = "*", except = ["gm-main", "controller"], disk = "empty" }}])",
-                                                            with_backup.path(), controller));
-    EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 21s, 26s)) << controller;
-    EXPECT_TRUE(run.holds({time, status})) << controller;
-  }
-}
-
-TEST(AddedVoters, GetNoVotesFromTheControllerWhileTheFirstVoterHasNotHeardOfThem) {
-  const auto from_the_west = [](const std::string& text) {
-    return edited(text, R"("controller", switch = "east")", R"("controller", switch = "west")");
-  };
-  const ShowFile with_backup(from_the_west(kEastAndWest));
-  const Rehearsal run(plant(from_the_west(kOneGrandmaster)), fmt::format(R"(
-    duration = "28s"
-    event = [{{ at = "4s", do = "cut", link = "west-*.up" }}, {{ at = "6s", do = "apply-show", file = "{}" }},
-             {{ at = "16s", for = "1s", do = "power-off", zone = "west", except = "controller", disk = "empty" }}])",
-                                                                         with_backup.path()));
-  EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 3s, 28s));
-  EXPECT_TRUE(never_locked(run, "west-1", 5s, 28s));
-}
-
-TEST(AddedVoters, MakeNoSecondQuorumWheneverThePlantSplits) {
-  const ShowFile with_backup(
-      edited(kEastAndWest, R"("controller", switch = "east")", R"("controller", switch = "west")"));
-  for (int cut_ms = 3900; cut_ms < 7000; cut_ms += 250) {
-    const Rehearsal run(
-        plant(edited(kOneGrandmaster, R"("controller", switch = "east")", R"("controller", switch = "west")")),
-        fmt::format(R"(
-      duration = "14s"
-      event = [{{ at = "4s", do = "apply-show", file = "{}" }}, {{ at = "{}ms", do = "cut", link = "west-*.up" }}])",
-                    with_backup.path(), cut_ms));
-    EXPECT_TRUE(never_locked(run, "east-1", 8s, 14s) || never_locked(run, "west-1", 8s, 14s)) << cut_ms;
-  }
 }
 
 TEST(ARenamedVoter, KeepsItsVoteButNewHardwareUnderThatNameDoesNotDoubleIt) {
