@@ -51,6 +51,8 @@ enum class Cause : std::uint8_t {
   activation,     ///< one that an NMOS client had scheduled has failed
   output,         ///< one of its two sound cards has gone
   feed_clock,     ///< a foreign stream's sender is off show time, or drifts from it
+  no_time,        ///< on a leg that has its carrier
+  stamps,         ///< a network card's have failed, and the kernel's stand in
 };
 
 struct Alarm {
@@ -104,7 +106,7 @@ constexpr std::string_view name(Cause cause) {
       "margin",     "gaps",        "out-of-place",   "no-grandmaster", "no-backup",  "clock-adrift",  "wrong-time",
       "store",      "duplicate",   "not-understood", "wrong-key",      "other-show", "disk",          "round-trip",
       "reference",  "input",       "fork",           "silence",        "clipping",   "backup-source", "split-sources",
-      "activation", "output",      "feed-clock"};
+      "activation", "output",      "feed-clock",     "no-time",        "stamps"};
   return kNames[static_cast<int>(cause)];
 }
 

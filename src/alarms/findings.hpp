@@ -26,6 +26,9 @@ void find_symptoms(const Scene& scene, std::vector<Alarm>& alarms);
 /// After the breaks: if a lost grandmaster is why there is no backup, its own alarm says so.
 void find_clock_trouble(const Scene& scene, std::vector<Alarm>& alarms);
 
+/// After the breaks too: legs that give no time, and cards whose stamps have failed.
+void find_leg_time_trouble(const Scene& scene, std::vector<Alarm>& alarms);
+
 /// Routes that are on their backup source or have lost it, and outputs that ought to agree on a source and do not.
 void find_backup_trouble(const show::Show& show, const Survey& survey, std::vector<Alarm>& alarms);
 

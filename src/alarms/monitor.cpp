@@ -116,6 +116,7 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
       finding.raised = *listening_since_ + kSurveyInterval;
   }
   find_clock_trouble(scene, findings);
+  find_leg_time_trouble(scene, findings);
   fold_reserve_into_zones(show_, findings);
   find_backup_trouble(show_, survey, findings);
   find_feed_trouble(survey, findings);

@@ -58,7 +58,8 @@ CORVANE_FIELDS(IncidentsLost, count);
 CORVANE_CHOICES(decltype(Incident::what), powered_up, clock, carrier, gap, lost);
 CORVANE_FIELDS(Incident, at, what);
 CORVANE_FIELDS(SavedGaps, receiver, gaps);
-CORVANE_FIELDS(PortReport, carrier, answered, bits_in, bits_out, untrusted_growth);
+CORVANE_FIELDS(timing::PortFault, kind, domain);
+CORVANE_FIELDS(PortReport, carrier, answered, bits_in, bits_out, untrusted_growth, fault, card_has_failed);
 CORVANE_FIELDS(timing::ReferenceStatus, state, ahead);
 
 // ---- Round trips

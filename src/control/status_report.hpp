@@ -10,6 +10,7 @@
 #include "base/time.hpp"
 #include "control/keyring.hpp"
 #include "media/meter.hpp"
+#include "timing/port_fault.hpp"
 #include "timing/status.hpp"
 
 namespace corvane::control {
@@ -22,6 +23,8 @@ struct PortReport {
   std::uint64_t bits_in = 0;  ///< each second, on the wire. Only switches measure these
   std::uint64_t bits_out = 0;
   Duration untrusted_growth{};  ///< of the round trip, which waits for the crew to accept it
+  timing::PortFault fault{};
+  bool card_has_failed = false;  ///< see timing::StampQuality
 };
 
 /// Which generations of keys a node has.

@@ -91,6 +91,8 @@ bool StatusReporter::look(const Timekeeper& timekeeper) {
     // A lost carrier is told no sooner than a silent cut, so that all the witnesses of one fault speak together.
     if (!report.carrier && now - dark_since_[port] < timing::kLinkTimeout) continue;
     report.untrusted_growth = timekeeper.untrusted_growth(port);
+    report.fault = timekeeper.fault(port);
+    report.card_has_failed = clock_.stamp_quality(port).card_has_failed;
     const bool answered = timekeeper.is_answered(port);
     changed |= std::exchange(report.answered, answered) != answered;
   }

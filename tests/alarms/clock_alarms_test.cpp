@@ -37,5 +37,43 @@ TEST(ACoarseClockThatSlews, HasTheWrongTimeOnlyIfItsEstimateIsBetterThanTheWayTh
   EXPECT_TRUE(has_wrong_time(6s, 3500us));
 }
 
+std::vector<Alarm> leg_alarms(const control::PortReport& red, const control::PortReport& blue,
+                              std::vector<Alarm> alarms = {}) {
+  const show::Show show = show::parse_show(kShow).value();
+  const auto amp = static_cast<NodeId>(std::ranges::find(show.nodes, "amp", &show::Node::name) - show.nodes.begin());
+  Survey survey;
+  survey.notices = {{amp, {0s, 0s}, {.ports = {red, blue}}}};
+  find_leg_time_trouble({show, amp, Hearsay(survey, show.nodes.size()), {}, {}}, alarms);
+  return alarms;
+}
+
+constexpr control::PortReport kSound{.carrier = true, .answered = true};
+constexpr control::PortReport kSilent{.carrier = true, .fault = {timing::PortFaultKind::no_answer}};
+
+TEST(ALegThatGivesNoTime, LeavesTheShowUnprotectedUnlessAnotherAlarmSaysWhy) {
+  EXPECT_TRUE(leg_alarms(kSound, kSound).empty());
+  const Alarm alarm = leg_alarms(kSilent, kSound).at(0);
+  EXPECT_EQ(alarm.title, "No time on red at amp: no other clock answers");
+  EXPECT_EQ(alarm.severity, Severity::unprotected);
+  EXPECT_EQ(leg_alarms(kSilent, kSound, {{.cause = Cause::path_down, .network = Leg::red}}).size(), 1);
+  EXPECT_EQ(leg_alarms(kSilent, kSound, {{.cause = Cause::path_down, .network = Leg::blue}}).size(), 2);
+  EXPECT_TRUE(leg_alarms(kSilent, kSilent).empty()) << "that is a clock adrift";
+}
+
+TEST(ALeaderInAnotherDomain, IsNamedOnceForBothLegs) {
+  const control::PortReport port{.carrier = true, .fault = {timing::PortFaultKind::other_domain, 127}};
+  const std::vector<Alarm> alarms = leg_alarms(port, port);
+  ASSERT_EQ(alarms.size(), 1);
+  EXPECT_EQ(alarms[0].title,
+            "No time on red and blue at amp: a PTP leader is heard in domain 127, but the show uses domain 0");
+}
+
+TEST(ACardWhoseStampsHaveFailed, IsAWarning) {
+  const Alarm alarm = leg_alarms(kSound, {.carrier = true, .answered = true, .card_has_failed = true}).at(0);
+  EXPECT_EQ(alarm.cause, Cause::stamps);
+  EXPECT_EQ(alarm.network, Leg::blue);
+  EXPECT_EQ(alarm.severity, Severity::warning);
+}
+
 }  // namespace
 }  // namespace corvane::alarms

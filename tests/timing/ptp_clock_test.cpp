@@ -186,6 +186,21 @@ TEST(AStockMaster, ThatIsLostLeavesNoNarrowerBoundThanItGave) {
   }
 }
 
+TEST(StampsThatBecomeBetter, LeaveNoErrorOfTheOldOnesOutsideTheBound) {
+  Bench bench(ClockRole::device, ElectionKind::stock);
+  bench.clock.set_stamp_quality(0, {.noise = 50ns, .bias = 2us});
+  bench.their_step = 2us;  // as it seems through those stamps
+  bench.serve_for(10s);
+  bench.their_step = {};
+  bench.clock.set_stamp_quality(0, {.noise = 50ns});
+  bench.turn();
+  for (int pulse = 0; pulse < 40; ++pulse) {
+    ASSERT_LE(bench.error(), bench.clock.status().bound) << pulse;
+    bench.serve_for(kInterval);
+  }
+  EXPECT_EQ(bench.clock.status().state, LockState::locked);
+}
+
 TEST(APortThatGivesNoTime, NamesTheCause) {
   const auto fault_after = [](ElectionKind election, std::uint8_t domain, bool answers) {
     Bench bench(ClockRole::device, election);
