@@ -23,6 +23,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [outside-reference](outside-reference.md) | A reference may pull show time 1 ppm from what three crystals hold. What a card's stamps can hide. |
 | [stock-switches](stock-switches.md) | Behind other makers' boundary clocks a host announces itself or nothing. What their times and timers cost. |
 | [profiles](profiles.md) | A profile slows only the Announces. Management is read-only, and PTP is queued by its ports and not by its mark. |
+| [card-stamps](card-stamps.md) | A leg falls back on the kernel's stamps while its card fails, and takes the card again. |
 | [kernel-stamps](kernel-stamps.md) | A microsecond from real stamps: the quickest of sixteen probes, in bursts of four. |
 
 ## Media and the network

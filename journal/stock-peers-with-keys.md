@@ -22,6 +22,8 @@ which is ignored as a bad stamp; eight in a row would be needed. To push the tru
 The first design kept four, as before, and four forgeries would have stopped all time.
 
 The cost: a forged Sync is no longer counted as malformed, and a node of the earlier build refuses a plain Sync. We added nothing for those.
+A plant of `a2dd138d` with keys, two grandmasters and two devices was upgraded one node every 10 s, once in each order. With the grandmasters last, every node kept its time, and only the
+restart of the sender or the receiver cost sound. With them first, as the manual then said, both devices lost their source until they were upgraded, and played on by their own crystals.
 
 ## Fewer Delay_Reqs
 
