@@ -219,6 +219,10 @@ class Claim {
       return &other != &step_ &&
              intersects(between(other.may, std::min(other.request->closed, other.may + 1h) + 1ns), around);
     };
+    const auto is_founded_then = [&](const Lineage::Version* it) {
+      return it->ancestors.empty() && it->led_by && it->led > request_.accepted && it->led < request_.closed;
+    };
+    if (std::ranges::any_of(context_.lineage.all(), is_founded_then)) return false;
     return request_.first_asked == request_.accepted && !intersects(outages_of(context_, box_.node), around) &&
            !intersects(box_.expected.behind(), around) && std::ranges::none_of(rack_.expected.steps(), meddles);
   }
@@ -250,7 +254,7 @@ class Claim {
       const bool was_away =
           intersects(out_of_reach(context_, box_.node), between(request_.accepted - kSettled, request_.closed));
       if (!excuse_if(context_.report, "late-for-scene", knew_no_time || store_failed || on_another_time || was_away)) {
-        complain("it missed the scene's sample, though nothing kept the controller from it");
+        complain("it missed the scene's sample, though nothing kept the controller from it", /*is_overdue=*/true);
       }
       return;
     }
@@ -279,7 +283,7 @@ class Claim {
                                });
   }
 
-  void complain(const std::string& what) const {
+  void complain(const std::string& what, bool is_overdue = false) const {
     // What a swap or a recall means turns on the table that it meets, and after such a loss that may be any.
     const auto meanwhile = [&](TrueTime at) { return contains(wait(), at.ns); };
     if (excuse_if(context_.report, "both-copies-lost",
@@ -287,7 +291,8 @@ class Claim {
         excuse_if(context_.report, "no-outputs", is_left_out_of_scenes()))
       return;
     context_.report[Promise::ack].add({request_.closed, context_.name(rack_.node),
-                                       fmt::format("request {} was acknowledged, but {}", request_.reply.order, what)});
+                                       fmt::format("request {} was acknowledged, but {}", request_.reply.order, what),
+                                       false, is_overdue});
   }
 
   CheckContext& context_;
