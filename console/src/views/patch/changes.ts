@@ -97,12 +97,6 @@ async function outputsOn(touches: Outputs[]) {
 
 const delaysOn = async (touches: Outputs[]) => (await outputsOn(touches)).map((it) => it.delay_samples).join();
 
-function noteOnLocks(outputs: Output[]) {
-  const locked = outputs.filter((it) => it.locked).map((it) => `${it.receiver}:${it.output}`);
-  const more = locked.length > 4 ? ` and ${locked.length - 4} more` : "";
-  return locked.length > 0 ? `but it leaves out what is locked: ${locked.slice(0, 4).join(", ")}${more}` : "";
-}
-
 const ownIds = new Set<string>();
 const freshId = () => [...crypto.getRandomValues(new Uint32Array(3))].map((part) => part.toString(36)).join("");
 
@@ -117,8 +111,6 @@ interface Open {
   acceptedUnder?: string;
   /** The controller's last answer was that it cannot take it yet. */
   isPutOff?: boolean;
-  /** Told with its acknowledgement. */
-  note?: string;
 }
 
 /** In the order in which the operator made them. */
@@ -186,7 +178,7 @@ async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>)
       onAccepted = undefined;
       mine.accepted = true;
       mine.acceptedUnder = reply.ticket;
-      report(reply.outcome, [reply.reason, reply.outcome === "pending" ? "" : mine.note].filter(Boolean).join(", "));
+      report(reply.outcome, reply.reason);
       if (reply.outcome !== "pending") return;
     } catch (error) {
       if (error instanceof Refusal && error.status !== 503 && error.status !== 307)
@@ -268,7 +260,6 @@ function send(change: Change) {
     while (!seen && isCorrection) seen = await pause(500).then(look).catch(() => null);
     if (!seen) return tell(label, "not sent", "the controller is not answering");
     const { show, since, before, outputs } = seen;
-    mine.note = noteOnLocks(outputs);
     await deliver(mine, async (reply) => {
       // The request or its answer may have been slow. The difference is its own work only if nobody else has patched.
       const after = await feedsOn([...touches, ...before]);
