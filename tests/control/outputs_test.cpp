@@ -170,6 +170,15 @@ TEST_F(Settings, ARecallNamesTheLockedOutputsThatItWouldHaveChanged) {
   EXPECT_EQ(reply.reason, rack(0) + ": the recall left out what is locked: output 1-2");
 }
 
+TEST(AReply, TellsWhatAReceiverLeftOutBesideWhatBecameOfTheOthers) {
+  Reply reply{.receivers = {{"amp", Outcome::acknowledged, "locked"}, {"side", Outcome::pending, "off"}}};
+  sum_up(reply);
+  EXPECT_EQ(reply.reason, "side: off; amp: locked");
+  reply.receivers[1] = {.receiver = "side", .outcome = Outcome::acknowledged, .late = true};
+  sum_up(reply);
+  EXPECT_EQ(reply.reason, "switched late: side; amp: locked");
+}
+
 TEST_F(Settings, ARouteStaysWholeIfItsUnlockedSideIsPatchedAsItIs) {
   for (const media::OutputId side : {0, 1}) {
     const auto other = static_cast<media::OutputId>(1 - side);
