@@ -1085,7 +1085,7 @@ components:
             required: [change, kind, name, detail]
             properties:
               change: { enum: [remove, rename, change, add] }
-              kind: { enum: [show, switch, grandmaster, controller, device, wall, link, stream, route] }
+              kind: { enum: [show, switch, grandmaster, controller, device, wall, link, stream, route, label, output, scene] }
               name: { type: string, description: "For a route, its receiver's" }
               detail: *text
         removals: *removals

@@ -125,6 +125,22 @@ TEST_F(LoudBackup, BeginsEachStepOnlyOnceTheOneBeforeIsAcknowledged) {
   EXPECT_EQ(plant.desk().log(before + 1, 100).size(), 3);
 }
 
+TEST_F(LoudBackup, UnmutesAnOutputOnlyOnceTheLaterFileHasLeftItsDelay) {
+  ask(Patch{{{Verb::add, "left", 1, "mics", 1, 1, media::kSampleRate}}});
+  backup = plant.back_up();
+  EXPECT_THAT(plant.apply(with_mics(kLoud, "name = 'left'")), IsAcknowledged());
+  steps = plant.steps_to_restore(backup);
+  ShowTime last_of_old_show;
+  ShowTime last_muted;
+  plant.model.on_tick = [&] {
+    if (plant.desk().show()->version == steps.base) last_of_old_show = plant.model.show_time();
+    if (level(kAmp, 1).muted) last_muted = plant.model.show_time();
+  };
+  EXPECT_EQ(told(), "acknowledged: ");
+  EXPECT_GT(last_muted - last_of_old_show, 1s);
+  EXPECT_EQ(mutes(), "------");
+}
+
 TEST_F(LoudBackup, LeavesTheShowAsItIsWhileARackCannotBeMuted) {
   cut(std::array{kWedge});
   EXPECT_THAT(told(), testing::AllOf(HasSubstr("unavailable: it stopped at its mute step: wedge: "),
