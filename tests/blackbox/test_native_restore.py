@@ -23,8 +23,11 @@ def test_the_saved_file_is_never_heard_on_a_route_that_its_backup_lacks(tmp_path
         studio.change("route", "add", "click", "rec:1")
         studio.change("record", "start")
         studio.recorder.await_line("it records take 1")
+        studio.recorder.await_that(lambda: take.stat().st_size > 100_000 and not read_take(take)[2][:, 0].all())
         studio.change("restore", backup)
-        studio.recorder.await_that(lambda: take.stat().st_size > 100_000 and (read_take(take)[1][:, 8] == STEADY).all(axis=1).any())
+        studio.recorder.await_that(lambda: (read_take(take)[1][:, 8] == STEADY).all(axis=1).any())
     _, frames, is_gap = read_take(take)
     assert (frames[:, :2] == STEADY).all(axis=(1, 2)).sum() == 0
-    assert is_gap[:, 8].any() and not frames[is_gap].any()
+    # The output that was patched later is silent, and marked, as the saved file comes back.
+    returns = (frames[:, 8] == STEADY).all(axis=1).argmax()
+    assert returns > RATE and is_gap[returns - RATE : returns - RATE // 4, 0].all() and not frames[is_gap].any()
