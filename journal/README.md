@@ -11,6 +11,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [passing-time-down](passing-time-down.md) | Each link models two free oscillators, and an estimate goes down the chain, so no servo follows another. |
 | [servos](servos.md) | A Kalman filter, though PI is better in mild heat. |
 | [timing-structure](timing-structure.md) | `Link` and `Election` in parts, with the same evidence byte for byte. |
+| [deciding-voters](deciding-voters.md) | A lock needs most of the first 16 voters that a show began with, so no two parts have one. |
 | [switch-kinds](switch-kinds.md) | Switches are boundary clocks by default. Transparent and unaware ones were built too. |
 | [election](election.md) | The running time outranks priorities, and only a leader with most devices' votes may vouch for lock. |
 | [founding](founding.md) | A plant with no time waits 6 s for missing voters. Also pledges, and cables of declared length. |
@@ -62,6 +63,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [control-plane-nights](control-plane-nights.md) | What the swarm found in the rebuilt control plane, and how an apply tells later changes from earlier ones. |
 | [show-register](show-register.md) | A version of the show is committed before it acts. What cannot be ordered is a fork, which the crew ends. |
 | [ids-fixed-at-birth](ids-fixed-at-birth.md) | An SSRC follows from the version that added its stream, and a name stays with the box that had it first. |
+| [takeover-on-command](takeover-on-command.md) | A controller with a store of its own leads only when the crew says so. |
 | [controller-store](controller-store.md) | SQLite's write-ahead log for one controller, and a fenced log in etcd for several. |
 | [armed-changes](armed-changes.md) | An armed change can be withdrawn, and is `superseded` only once no receiver can switch. |
 | [outputs](outputs.md) | Levels apply as samples fire, and a mute goes ahead of the store. No lock stops one. |

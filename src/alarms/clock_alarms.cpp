@@ -194,7 +194,7 @@ void find_bare_quorum(const Scene& scene, std::vector<Alarm>& alarms) {
   if (scene.show.timing.election == timing::ElectionKind::stock) return;
   alarms.push_back({"voters", Cause::no_backup, Severity::warning, "A backup grandmaster could not lock",
                     fmt::format("If {} fails, too few voters are left.", leader.name),
-                    missing.empty() ? "A show needs three voters to keep its lock without one. Add a box that votes."
+                    missing.empty() ? "A show needs three voters to keep its lock without one. Only a reset adds any."
                                     : fmt::format("Switch on {}.", some_names(scene.show, missing))});
 }
 
