@@ -39,11 +39,10 @@ TEST_F(ALeaderThatMayHaveARival, HasNoDoubtOfARackThatIsSwitchedOffWhileItLeads)
   EXPECT_FALSE(desk().devices()[0].may_have_more);
 }
 
-// tests/bugs/lost-store-lists-old-names
-TEST_F(AtTheDesk, DISABLED_AnEmptyStoreThatHearsNoKeeperConfirmsNoRouteUnderAnOldName) {
+TEST_F(AtTheDesk, AnEmptyStoreThatHearsNoKeeperConfirmsNoRouteUnderAnOldName) {
   model.node(0).cut = {true, true};
   const Blob file = model.edited_file([](Plant& it) { it.streams[0].source.name = "band"; });
-  CORVANE_ASSERT(ask(ApplyShow{.file = file, .switched_off = {rack(0)}}, 5s).outcome == Outcome::acknowledged);
+  ASSERT_EQ(ask(ApplyShow{.file = file, .switched_off = {rack(0)}}, 5s).outcome, Outcome::acknowledged);
   for (const NodeId keeper : {1, 2, 3}) model.node(keeper).cut = {true, true};
   model.node(0).cut = {};
   reboot_with(model.controller(), {});
