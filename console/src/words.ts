@@ -41,7 +41,7 @@ export const gapCauses: Record<string, string> = {
   "wrong-stream": "another stream came",
   realigned: "the output moved to its place",
   waiting: "the route had yet to begin",
-  "no-table": "the device had lost its routes, and no controller answered",
+  "no-table": "the device's routes were lost or out of date, and no controller answered",
 };
 
 export const spaced = (word: string) => word.replace(/[-_]/g, " ");

@@ -37,7 +37,7 @@ inline constexpr auto kExemptions = std::to_array<ExemptionRow>({
     {"renumbered-camera", Promise::play, Unit::packets, "a renumbered camera's frames may be one out"},
     {"two-times", Promise::play, Unit::packets, "faults had the two ends on different times"},
     {"no-table", Promise::play, Unit::packets, "a starting receiver waited for a controller that was out of reach"},
-    {"lost-table", Promise::play, Unit::packets, "a receiver had no table, and no controller in reach to give it one"},
+    {"lost-table", Promise::play, Unit::packets, "a receiver had no table or an outdated one, and no controller in reach"},
     {"misread-file", Promise::play, Unit::packets, "the content was compared with a stream that neither end meant"},
     {"stale-route", Promise::play, Unit::time, "an unconfirmed device played a route of its old or empty disk"},
     {"stale-level", Promise::play, Unit::time, "an unconfirmed device had a level of its old or empty disk"},

@@ -295,7 +295,7 @@ Spans LevelJudge::early_mutes(NodeId cables, std::int64_t output) const {
 }
 
 void LevelJudge::judge_output(const Rack& rack, std::int64_t output, const Spans& sounding) {
-  const Spans stale = boxes_[rack.node].unconfirmed & rack.expected.behind();
+  const Spans stale = (boxes_[rack.node].unconfirmed & rack.expected.behind()) - rack.sounded_though_told;
   const auto kept = context_.kept_tables.find(rack.node);
   const bool may_have_any = kept != context_.kept_tables.end() && kept->second.from_store;
   for (const Setting setting : kAudible) {

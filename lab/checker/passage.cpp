@@ -5,7 +5,6 @@
 #include "evidence/doubt.hpp"
 
 namespace corvane::checker {
-namespace {
 
 Spans troubled(const CheckContext& context, const std::vector<show::Hop>& path) {
   Spans times = union_of(outages_of(context, path, wire::Traffic::control));
@@ -19,8 +18,6 @@ Spans troubled(const CheckContext& context, const std::vector<show::Hop>& path) 
   }
   return times;
 }
-
-}  // namespace
 
 Spans blocked(const CheckContext& context, const std::vector<show::Hop>& path, wire::Traffic traffic) {
   Spans dead;

@@ -9,6 +9,9 @@ namespace corvane::checker {
 /// When nothing of `traffic` can have come out of the far end of `path`.
 Spans blocked(const CheckContext& context, const std::vector<show::Hop>& path, wire::Traffic traffic);
 
+/// When any fault might have kept control messages from passing along `path`, either way.
+Spans troubled(const CheckContext& context, const std::vector<show::Hop>& path);
+
 /// When any fault might have kept a controller and `device` from talking, on both networks.
 Spans out_of_touch(const CheckContext& context, NodeId device);
 

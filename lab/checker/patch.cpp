@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "checker/ack.hpp"
+#include "checker/keepers_knowledge.hpp"
 #include "checker/limits.hpp"
 #include "checker/outages.hpp"
 #include "checker/passage.hpp"
@@ -51,6 +52,7 @@ PatchJudge::PatchJudge(OutputAccount::Books& books, Rack& rack, std::size_t life
     : books_(books), context_(books.context), rack_(rack), life_(life), latency_(context_.show.latency) {
   const Span span = context_.history.node(rack.node).lives[life];
   judged_until_ = start_of(span);
+  if (intersects(rack.expected.behind(), span)) told_ = told_of_last_table(context_, rack.node, life);
   last_stamp_ = std::min(context_.history.node(rack.node).witnessed_until(life), context_.history.end()) -
                 context_.versions.longest_latency_of(rack_.node) - order_lag(context_.report.manifest);
 }
@@ -115,12 +117,22 @@ void PatchJudge::hear(TrueTime at, const control::TableChange& step, std::set<st
   if (contains(blank_, rest)) blank_tables.insert(step.table);
 }
 
+void PatchJudge::hear_sound(TrueTime at, Duration length) {
+  const Span sounded = between(at - length, at);
+  rack_.sounded_though_told += told_ & sounded;
+  // A record may be dated a little after its sound.
+  if (Duration(count(blank_ & sounded)) > kGapReport && !std::exchange(has_sounded_blank_, true))
+    context_.report[Promise::keep].add({at, context_.name(rack_.node), "played with no table"});
+}
+
 Spans PatchJudge::may_lack_table() const {
-  return mapped(blank_, [&](Span span) {
-    const TrueTime due = first_clear(rack_.expected.unconfirmable(), start_of(span), kCatchingUp);
-    return between(start_of(span),
-                   first_clear(context_.history.node(rack_.node).frozen, std::min(end_of(span), due), kSwitchOver));
-  });
+  // It says that it is unconfirmed only once it has routes, and may fall silent before that.
+  const Spans unconfirmed = unconfirmed_ + between({}, has_table_);
+  return may_be_outdated(context_, rack_.node, rack_.expected, unconfirmed) + mapped(blank_, [&](Span span) {
+           const TrueTime due = first_clear(rack_.expected.unconfirmable(), start_of(span), kCatchingUp);
+           return between(start_of(span), first_clear(context_.history.node(rack_.node).frozen,
+                                                      std::min(end_of(span), due), kSwitchOver));
+         });
 }
 
 void PatchJudge::hear_wait(TrueTime at, const media::Gap& gap) {
@@ -140,10 +152,11 @@ void PatchJudge::hear_wait(TrueTime at, const media::Gap& gap) {
 /// When it may play any table that it has ever had.
 Spans PatchJudge::stale() const {
   const Spans& frozen = context_.history.node(rack_.node).frozen;
-  return mapped(unconfirmed_ & rack_.expected.behind(), [&](Span span) {
+  const Spans times = mapped(unconfirmed_ & rack_.expected.behind(), [&](Span span) {
     return between(start_of(span), first_clear(frozen, end_of(span),
                                                kSwitchOver + 2 * context_.versions.longest_latency_of(rack_.node)));
   });
+  return times - (rack_.sounded_though_told & unconfirmed_);
 }
 
 void PatchJudge::judge(TrueTime until) {
@@ -196,6 +209,8 @@ bool PatchJudge::judge_running(const Piece& piece) {
     if (contains(piece.allowed.allowing(spell->feed), spell->feed.outputs())) continue;
     const TrueTime from = std::clamp(spell->started, start_of(piece.time), end_of(piece.time) - 1ns);
     const Span time = between(from, std::clamp(spell->stopped, from + 1ns, end_of(piece.time)));
+    // hear_sound() holds the routes of a blank table to silence, and may_lack_table() says how long that may last.
+    if (contains(blank_, spell->started.ns) && contains(prolonged(blank_, kSwitchOver), time)) continue;
     if (contains(rack_.serves_another_show, time) &&
         is_asked_of_another_show(context_, rack_.node, spell->feed, end_of(piece.time))) {
       excuse(context_.report, "another-show", length_of(Spans(Span{spell->from, spell->until} & piece.stamps)));

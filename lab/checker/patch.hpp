@@ -21,7 +21,11 @@ class PatchJudge {
   void hear(TrueTime at, const control::TableStatus& table);
   void hear(TrueTime at, const control::TableChange& step, std::set<std::uint64_t>& blank_tables);
 
-  /// When the disk had held no table, and no controller had had time to give it one.
+  /// It has handed over this much sound, up to `at`.
+  void hear_sound(TrueTime at, Duration length);
+
+  /// When the disk had held no table, or one that a keeper may have shown to be old, and no controller had had time to
+  /// give it another.
   Spans may_lack_table() const;
   /// A gap before a route began. It answers for that silence under `gaps`, and excuses nothing under `play`.
   void hear_wait(TrueTime at, const media::Gap& gap);
@@ -105,6 +109,8 @@ class PatchJudge {
   std::vector<Wait> waits_;
   Spans blank_;  ///< its table had taken in no version of the show
   Spans unconfirmed_;
+  Spans told_;  ///< see told_of_last_table()
+  bool has_sounded_blank_ = false;
   Spans joining_;  ///< after each new table
   TrueTime has_time_ = TrueTime::never();
   bool has_lost_time_ = false;

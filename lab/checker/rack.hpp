@@ -30,6 +30,7 @@ struct Rack {
   std::deque<Spell> spells;     ///< in the order started
   Spans without_time{};         ///< as in the context, which forgets it before acknowledgements are judged
   Spans behind_cues{};          ///< when a version of the show waited in its mailbox for earlier cues
+  Spans sounded_though_told{};  ///< of a later table, by a keeper. An old disk excuses nothing then
   Spans serves_another_show{};  ///< when that show's controller may have patched it
   std::map<std::pair<PortId, StreamId>, Spans>
       arriving{};  ///< when each stream came in. Empty if nothing witnessed that

@@ -73,27 +73,6 @@ Spans misread_file(const CheckContext& context, StreamId stream, NodeId receiver
       times += running & borne_out & context.uninformed.at(end);
     }
   }
-  // The converter goes by the show as soon as the box has it, though the file's routes play on until the table follows.
-  for (const auto& [span, run] : spans_of(context.runs.at(receiver))) {
-    if (run.version != 0 || !context.versions.at(run.show).mistakes.contains(stream) ||
-        !context.table_steps.contains(receiver))
-      continue;
-    // Two such files agree with each other, whatever each of their authors meant.
-    for (const auto& [sending, sent] : spans_of(context.runs.at(context.show.streams[stream].sender))) {
-      const ShowVersion& file = context.versions.at(sent.show);
-      if (sent.version == 0 && sent.show != run.show && file.mistakes.contains(stream) &&
-          names_in({&file, &context.versions.at(run.show)}, original).size() == 1)
-        times += span & sending;
-    }
-    const auto is_taken = [told = end_of(span)](const auto& it) {
-      return it.first >= told && it.second.cause != control::TableCause::other;
-    };
-    const auto taken = std::ranges::find_if(context.table_steps.at(receiver), is_taken);
-    if (taken == context.table_steps.at(receiver).end()) continue;
-    const Duration latency = context.longest_latency();
-    times += between(end_of(span) - std::min(latency, kSwitchOver),
-                     std::min(taken->first + kJoining + latency, end_of(span) + kSwitchOver));
-  }
   return times;
 }
 

@@ -23,6 +23,10 @@ struct FileReport {
   bool is_witness = false;             ///< it heard the command as that was given, and has run ever since
   bool is_settled = false;             ///< its time has not jumped lately, so the others have had the same jumps
   std::uint32_t saved_jump_count = 0;  ///< of those that it knew from its disk
+  bool is_saved = false;               ///< the place outlasts a restart, as that of a `play` does
 };
+
+/// Whether a sender's files may play.
+enum class FileStanding : std::uint8_t { confirmed, unconfirmed, missed_a_jump, missed_a_command };
 
 }  // namespace corvane::media

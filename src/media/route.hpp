@@ -56,7 +56,7 @@ enum class GapCause : std::uint8_t {
   wrong_stream,  ///< packets came to the stream's group, but of another stream, format or sender
   realigned,     ///< the output was out of place after two times met, and paused or skipped to take its place
   waiting,       ///< the route had yet to begin: its device waited for its table, or for either of two sources
-  no_table,      ///< the device had lost its table, and so could not know whether the output was muted
+  no_table,      ///< the device had no table or an outdated one, and so could not know what to play
 };
 
 /// A running receiver reports each gap within this long of its deadline. It waits a little, to tell late from lost.

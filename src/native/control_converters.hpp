@@ -37,6 +37,7 @@ class ControlConverters final : public platform::Converters, private recording::
     const std::optional<Timeline>& count = clock_.samples();
     return files_->place(media::sample_at(count ? count->show_time(clock_.now()) : ShowTime{}), clock_.is_set(), told);
   }
+  void set_file_standing(media::FileStanding standing) override { files_->set_standing(standing); }
   std::vector<media::OutputId> outputs_short_of_a_card() const override {
     return card_ ? card_->outputs_short_of_a_card() : std::vector<media::OutputId>{};
   }

@@ -67,14 +67,16 @@ void FileClock::adopt(const media::FilePlace& place, SampleTime count) {
 
 std::optional<media::FileReport> FileClock::report(SampleTime count) const {
   const std::uint32_t saved_jump_count = saved_.command == place_.command ? saved_.jump_count : 0;
-  if (count == SampleTime{}) return media::FileReport{.place = place_, .now = {}, .saved_jump_count = saved_jump_count};
+  if (count == SampleTime{})
+    return media::FileReport{.place = place_, .now = {}, .saved_jump_count = saved_jump_count, .is_saved = plays_};
   if (set_at_ == SampleTime{}) return std::nullopt;
   return media::FileReport{.place = place_at(count),
                            .now = map_.show_time(count),
                            .held_for = count - std::max(set_at_, commanded_at_),
                            .is_witness = heard_ == Heard::timely,
                            .is_settled = count >= jumped_at_ + kSettling,
-                           .saved_jump_count = saved_jump_count};
+                           .saved_jump_count = saved_jump_count,
+                           .is_saved = plays_};
 }
 
 }  // namespace corvane::native

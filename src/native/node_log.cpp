@@ -61,7 +61,8 @@ std::string_view reason_for(media::GapCause cause) {
            "neither the show's first nor an export";
   }
   if (cause == media::GapCause::no_table)
-    return ", because this device has no saved routes, and cannot tell whether it was muted; start a controller";
+    return ", because this device has no saved routes, or a keeper knows that its disk is out of date; start a "
+           "controller";
   return "";
 }
 

@@ -73,6 +73,7 @@ Result<> InputFiles::read(File& file, const Files& files) const {
 void InputFiles::follow(const control::NodeSettings& settings) {
   const media::SampleTime start = settings.start == ShowTime{} ? start_ : media::sample_at(settings.start);
   Files before = std::exchange(files_, {{}, {start, settings.transport.value_or(media::Transport{})}});
+  files_.why_stopped = before.why_stopped;
   const media::Playback command = files_.schedule.transport.last_command();
   if (command != before.schedule.transport.last_command() || (before.by_ssrc.empty() && command.is_in_loop()))
     clock_.take_command(command, count_);
@@ -82,6 +83,7 @@ void InputFiles::follow(const control::NodeSettings& settings) {
     const auto* audio = std::get_if<media::AudioFormat>(&input.source.stream.format);
     const std::uint32_t ssrc = media::ssrc_of(input.source.stream);
     files_.sent.insert(ssrc);
+    if (!input.wav.empty()) files_.with_wav.insert(ssrc);
     std::vector<std::filesystem::path> places = places_of(input, folder_);
     const bool is_as_at_start =
         places.empty() ? at_start_[ssrc].empty() : loops_as_at_start && std::ranges::count(places, at_start_[ssrc]) > 0;
@@ -130,7 +132,20 @@ std::optional<media::FileReport> InputFiles::place(media::SampleTime count, bool
   return std::ranges::any_of(files_.by_ssrc, is_a_file) ? clock_.report(count) : std::nullopt;
 }
 
+void InputFiles::set_standing(media::FileStanding standing) {
+  using enum media::FileStanding;
+  files_.why_stopped = standing == missed_a_jump
+                           ? "its WAV files are stopped, because it missed a jump of show time; give `playback` again"
+                       : standing == missed_a_command
+                           ? "its WAV files are stopped, because it missed a `playback` command; start a controller"
+                           : "";
+  if (!files_.why_stopped.empty()) spdlog::error("{}", files_.why_stopped);
+  if (standing == unconfirmed) spdlog::warn("the place of its WAV files is unconfirmed, as no controller has answered");
+  publish();
+}
+
 std::string_view InputFiles::trouble() const {
+  if (!files_.why_stopped.empty() && !files_.with_wav.empty()) return files_.why_stopped;
   for (const auto& [ssrc, file] : files_.by_ssrc) {
     if (file->has_failed && (!file->is_read || file->is_behind)) return file->trouble;
     if (file->is_behind) return "the disk is too slow for its WAV files";
@@ -156,6 +171,7 @@ InputFiles::File* StreamInputs::file_of(const media::Stream& stream) const {
 }
 
 bool StreamInputs::has_source(const media::Stream& stream) const {
+  if (!files_.get().why_stopped.empty() && files_.get().with_wav.contains(media::ssrc_of(stream))) return false;
   const InputFiles::File* file = file_of(stream);
   if (file) return file->is_read;
   // A lane hears of an apply's files and of its senders at different moments.

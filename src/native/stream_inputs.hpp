@@ -55,10 +55,12 @@ class InputFiles {
   struct Files {
     std::map<std::uint32_t, std::shared_ptr<File>> by_ssrc;
     FileSchedule schedule;
-    FileSchedule if_outdated{};                       ///< see PlaybackWatch
-    boost::unordered_flat_set<std::uint32_t> sent{};  ///< the SSRCs of all the device's streams
-    SampleMap map{};                                  ///< by which the files are placed
+    FileSchedule if_outdated{};                           ///< see PlaybackWatch
+    boost::unordered_flat_set<std::uint32_t> sent{};      ///< the SSRCs of all the device's streams
+    boost::unordered_flat_set<std::uint32_t> with_wav{};  ///< those of them that have a file, whoever reads it
+    SampleMap map{};                                      ///< by which the files are placed
     media::FilePlace place{};
+    std::string_view why_stopped{};  ///< empty unless they are
   };
 
   /// See SavedPlace for `place_file`.
@@ -72,6 +74,8 @@ class InputFiles {
   /// See platform::Converters::place_files().
   std::optional<media::FileReport> place(media::SampleTime count, bool is_clock_set,
                                          const std::optional<media::FilePlace>& told);
+
+  void set_standing(media::FileStanding standing);
 
   /// See platform::Converters::source_trouble().
   std::string_view trouble() const;

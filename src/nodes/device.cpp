@@ -84,6 +84,7 @@ void Device::reconfigure(const DeviceConfig& config) {
   timekeeper_.reconfigure(config.timing);
   receiver_.set_has_controller(has_controller_);
   own_latencies_ = config.own_latencies;
+  show_version_ = config.show_version;
   receiver_.set_latency(config.latency, config.latency_change, config.show_version, config.own_latency);
   set_senders(config);
   if (!config.keeper) {
@@ -161,8 +162,9 @@ bool Device::follow_keys() {
   return true;
 }
 
-void Device::hear_notice(const Notice& notice) {
+void Device::hear_notice(Leg leg, const Notice& notice) {
   const LocalTime now = platform_.clock.now();
+  if (notice.back() == kAsksKeepers) return latest_.hear_question(leg, now);
   at_ease_ = false;
   if (failovers_) return failovers_->hear(notice, now);
   begin_turn();
@@ -175,6 +177,26 @@ void Device::hear_notice(const Notice& notice) {
   if (own == media::LatencyClaim::kFromFile ? claim->version != own : claim->version < own) return;
   next_notice_ = now + kNoticeInterval + notice_delay(uid_);
   owes_notice_ = false;
+}
+
+void Device::hear_keeper(const control::proto::LatestStates& page) {
+  if (!keeper_ || !keeper_->has_read_disk()) return;
+  at_ease_ = false;
+  latest_.hear(page, keeper_->table());
+}
+
+/// A device that a leader has confirmed asks only if it is out of step with a neighbour, and cannot follow that one.
+LocalTime Device::ask_keepers() {
+  const LocalTime now = platform_.clock.now();
+  const bool is_confirmed = keeper_->is_confirmed();
+  if (is_confirmed && !missed_latency_.is_unresolved(now)) {
+    latest_.rest();
+  } else if (const PerLeg<bool> legs = latest_.take_questions(keeper_->has_played(), now); legs.red || legs.blue) {
+    send_notice({0, 0, 0, kAsksKeepers}, show_, platform_.keys.ring(), network_, legs);
+  }
+  keeper_->set_outdated((!is_confirmed && latest_.is_table_behind(keeper_->table())) ||
+                        latest_.is_latency_behind(receiver_.latency_tracker(), show_version_));
+  return latest_.due();
 }
 
 void Device::tell_latency(LocalTime now) {
@@ -236,6 +258,7 @@ LocalTime Device::run() {
   if (failovers_) due = std::min(due, play_file_routes());
   if (!announcer_.is_idle()) due = std::min(due, announce());
   if (keeper_) {
+    due = std::min(due, ask_keepers());
     due = std::min(due, keeper_->run(timekeeper_.samples(), timekeeper_.status(), engine_.mutes_when_unlocked()));
     due = std::min(due, run_herald());
   }

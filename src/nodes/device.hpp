@@ -6,6 +6,7 @@
 
 #include "nodes/announcer.hpp"
 #include "nodes/failover_store.hpp"
+#include "nodes/latest_state_check.hpp"
 #include "nodes/media_engine.hpp"
 #include "nodes/missed_latency.hpp"
 #include "nodes/route_keeper.hpp"
@@ -62,7 +63,11 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   LocalTime run() override;
   bool is_at_ease() const override { return at_ease_; }
 
-  void hear_notice(const Notice& notice);
+  void hear_notice(Leg leg, const Notice& notice);
+  void hear_keeper(const control::proto::LatestStates& page);
+  /// Or would have, with routes: its wait for a controller is over.
+  bool has_played() const { return keeper_ && keeper_->has_played(); }
+  bool has_missed_a_command(media::SampleTime last) const { return latest_.has_missed_a_command(last, show_version_); }
 
  private:
   void set_senders(const DeviceConfig& config);
@@ -70,6 +75,7 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   bool follow_keys();
   void tell_neighbours(const Notice& notice) { send_notice(notice, show_, platform_.keys.ring(), network_); }
   void tell_latency(LocalTime now);
+  LocalTime ask_keepers();
   wire::Ipv4 source_of(const media::Stream& stream, Leg leg) const;
   void begin_turn();
   LocalTime keep_time();
@@ -111,6 +117,7 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   platform::Network& network_;
   Uid uid_;
   Uid show_;
+  std::uint64_t show_version_ = 0;
   LocalTime next_notice_;  ///< of its latency, at the earliest
   bool owes_notice_ = false;
   media::LatencyRange own_latencies_;
@@ -128,6 +135,7 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   MediaEngine engine_;
   media::Receiver& receiver_;
   MissedLatency missed_latency_{uid_, receiver_};
+  LatestStateCheck latest_{uid_};
   std::optional<RouteKeeper> keeper_;
   std::optional<FailoverStore> failovers_;         ///< if it has no keeper
   std::optional<StatusReporter> status_reporter_;  ///< if it has a keeper

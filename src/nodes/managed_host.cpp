@@ -35,6 +35,7 @@ ManagedHost::ManagedHost(ManagedHostConfig config, const platform::Platform& pla
       client_(std::move(config.show), platform.entropy, outlet_) {
   if (platform.link_disk) platform_.link_disk = &link_disk_.emplace(*platform.link_disk).settings;
   disk_.settings.mount(kDiskPrefix);
+  disk_.latest_states.mount(LatestStateKeeper::kDiskPrefix);
   client_.set_controllers(addresses_.peers());
   client_.set_cards(network.cards());
   outlet_.join_beacons();
@@ -45,7 +46,7 @@ void ManagedHost::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime
   if (datagram.destination.port == control::kUdpPort) [[unlikely]] {
     if (control::ControlTransport::recipient_of(datagram.payload) == control::ControlTransport::kAllControllers) return;
     const bool is_beacon = datagram.destination.address == control::kBeaconGroup;
-    if (is_beacon && is_notice(datagram.payload)) return on_notice(datagram);
+    if (is_beacon && is_notice(datagram.payload)) return on_notice(leg, datagram);
     if (is_beacon && client_.is_release(datagram.payload)) {
       if (device_) device_->on_datagram(leg, datagram, arrived);
       return;
@@ -60,9 +61,68 @@ void ManagedHost::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime
   if (host_) host_->on_datagram(leg, datagram, arrived);
 }
 
-void ManagedHost::on_notice(const wire::Datagram& datagram) {
-  const auto notice = running_ ? open_notice(datagram, running_->show.uid, platform_.keys.ring()) : std::nullopt;
-  if (notice && device_) device_->hear_notice(*notice);
+void ManagedHost::on_notice(Leg leg, const wire::Datagram& datagram) {
+  if (!running_) return;
+  if (const auto notice = open_notice(datagram, running_->show.uid, platform_.keys.ring())) {
+    if (notice->back() == kAsksKeepers) latest_.hear_question();
+    if (device_) device_->hear_notice(leg, *notice);
+  } else if (const auto longer = open_long_notice(datagram, running_->show.uid, platform_.keys.ring())) {
+    hear(*longer);
+  }
+  stirred_ = true;
+}
+
+void ManagedHost::hear(const control::proto::LongNotice& notice) {
+  const LocalTime now = platform_.clock.now();
+  if (notice.has_page() && device_) device_->hear_keeper(notice.page());
+  if (notice.has_saved_place()) files_.hear_keeper(notice.saved_place());
+  if (!notice.has_files()) return;
+  files_.hear_sender(notice.files(), running_->uid, now);
+  if (const auto saved = latest_.keeps(running_->show.uid) ? files_.keep(notice.files(), latest_, now) : std::nullopt) {
+    control::proto::LongNotice answer;
+    *answer.mutable_saved_place() = *saved;
+    tell(answer);
+  }
+}
+
+/// A keeper may be a device too, and no network brings a box its own notice.
+void ManagedHost::tell(const control::proto::LongNotice& notice) {
+  send_notice(notice, running_->show.uid, platform_.keys.ring(), network_);
+  hear(notice);
+}
+
+LocalTime ManagedHost::keep_latest_states(LocalTime now) {
+  const std::optional<control::proto::ShowDirective> directive = client_.take_latest();
+  if (directive) latest_.take(directive->latest(), directive->sequence());
+  const bool has_opened = disk_.latest_states.next_poll(now) <= now && !latest_.has_read_disk();
+  const LocalTime due = latest_.run(running_ ? running_->show.uid : 0, now, [this](const auto& page) {
+    control::proto::LongNotice notice;
+    *notice.mutable_page() = page;
+    tell(notice);
+  });
+  if (directive || has_opened) client_.note_latest(latest_.receipt());
+  return due;
+}
+
+LocalTime ManagedHost::place_files(LocalTime now) {
+  using enum media::FileStanding;
+  const std::optional<media::FileReport> report = platform_.converters.place_files(client_.take_file_place());
+  client_.note_files(report);
+  if (!sends_files_ || !device_) return LocalTime::never();
+  if (!report) files_.rest();
+  if (auto told = report ? files_.run(*report, running_->uid, now) : std::nullopt) {
+    control::proto::LongNotice notice;
+    *notice.mutable_files() = std::move(*told);
+    tell(notice);
+  }
+  const media::SampleTime command =
+      running_->transport ? running_->transport->last_command().from : media::SampleTime{};
+  const media::FileStanding standing = device_->has_missed_a_command(command)            ? missed_a_command
+                                       : files_.has_missed_a_jump(now)                   ? missed_a_jump
+                                       : device_->has_played() && !client_.is_answered() ? unconfirmed
+                                                                                         : confirmed;
+  if (std::exchange(file_standing_, standing) != standing) platform_.converters.set_file_standing(standing);
+  return files_.due();
 }
 
 bool ManagedHost::on_beacon(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
@@ -101,14 +161,14 @@ LocalTime ManagedHost::run() {
   if (client_.take_news()) client_.settings() && !client_.stands_by() ? follow(*client_.settings()) : stop();
   const bool is_opening = platform_.converters.is_opening_sources();  // asked first, as a failure ends it
   client_.note_input_trouble(platform_.converters.source_trouble(), is_opening);
-  client_.note_files(platform_.converters.place_files(client_.take_file_place()));
+  const LocalTime notices_due = std::min(keep_latest_states(now), place_files(now));
   const std::pair runs = running_ ? std::pair(running_->show.digest, running_->uid) : std::pair(std::uint64_t{}, Uid{});
   if (client_.has_read_disk() && std::exchange(reported_, runs) != runs)
     platform_.reporter.show_running(runs.first, runs.second, client_.box());
   const LocalTime host_due = host_ ? host_->run() : LocalTime::never();
   const LocalTime client_due = client_.run(now);
-  return std::min(
-      {host_due, client_due, disk_.next_poll(now), link_disk_ ? link_disk_->next_poll(now) : LocalTime::never()});
+  return std::min({host_due, client_due, notices_due, disk_.next_poll(now),
+                   link_disk_ ? link_disk_->next_poll(now) : LocalTime::never()});
 }
 
 DeviceConfig ManagedHost::device_config(const control::NodeSettings& settings) const {
@@ -154,6 +214,9 @@ void ManagedHost::follow(control::NodeSettings settings) {
   } else {
     grandmaster_->reconfigure(settings.timing, addresses_.peers());
   }
+  sends_files_ = settings.has_controller &&
+                 std::ranges::any_of(settings.inputs, [](const control::Input& it) { return !it.wav.empty(); });
+  if (!sends_files_) files_.rest();
   running_ = std::move(settings);
 }
 

@@ -8,7 +8,9 @@
 
 #include "control/show/show_client.hpp"
 #include "nodes/device.hpp"
+#include "nodes/file_place_check.hpp"
 #include "nodes/grandmaster.hpp"
+#include "nodes/latest_state_keeper.hpp"
 #include "nodes/shared_disk.hpp"
 
 namespace corvane::nodes {
@@ -37,7 +39,11 @@ class ManagedHost final : public platform::Host {
   bool is_at_ease() const override { return !stirred_ && device_ && device_->is_at_ease(); }
 
  private:
-  void on_notice(const wire::Datagram& datagram);
+  void on_notice(Leg leg, const wire::Datagram& datagram);
+  void hear(const control::proto::LongNotice& notice);
+  void tell(const control::proto::LongNotice& notice);
+  LocalTime keep_latest_states(LocalTime now);
+  LocalTime place_files(LocalTime now);
   bool on_beacon(Leg leg, const wire::Datagram& datagram, LocalTime arrived);
   void follow(control::NodeSettings settings);
   void stop();
@@ -56,6 +62,10 @@ class ManagedHost final : public platform::Host {
   std::map<Uid, control::Beacon> beacons_;  ///< the last from each controller
   RouteOutlet outlet_;
   control::ShowClient client_;
+  LatestStateKeeper latest_{disk_.latest_states};
+  FilePlaceCheck files_;
+  bool sends_files_ = false;  ///< in a show that has a controller
+  media::FileStanding file_standing_ = media::FileStanding::confirmed;
 
   PerLeg<bool> carrier_;
   bool stirred_ = true;

@@ -16,8 +16,6 @@ Notice about(std::uint64_t digest, const media::LatencyClaim& change, NoticeKind
 void MissedLatency::note_version(std::uint64_t digest) {
   const media::LatencyClaim& own = receiver_.latency_tracker().own();
   if (own.version == media::LatencyClaim::kFromFile || (!digests_.empty() && digests_.back() == digest)) return;
-  has_seen_a_change_ |= !digests_.empty() && own.latency != latency_;
-  latency_ = own.latency;
   digests_.push_back(digest);
   if (digests_.size() > kMostVersions) digests_.pop_front();
 }
@@ -34,6 +32,7 @@ void MissedLatency::hear(const Notice& notice, LocalTime now) {
   const media::LatencyTracker& tracker = receiver_.latency_tracker();
   if (const auto claim = latency_in(notice)) {
     if (!tracker.is_behind(*claim) || claim->latency == tracker.best().latency) return;
+    if (!tracker.is_behind(offered_)) offered_since_ = now;
     offered_ = *claim;
     say(about(digests_.back(), offered_, kRunsVersion));
   } else if (notice == about(digests_.back(), offered_, kRanVersion)) {

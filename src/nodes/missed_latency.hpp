@@ -18,8 +18,13 @@ class MissedLatency {
   /// After the receiver has been given the settings of the version with this digest.
   void note_version(std::uint64_t digest);
 
-  /// Whether the show's latency has changed while this device ran. It then repeats its notice.
-  bool has_seen_a_change() const { return has_seen_a_change_; }
+  /// Whether the show's latency has ever been changed. The device then repeats its notice.
+  bool has_seen_a_change() const { return !digests_.empty() && receiver_.latency_tracker().own().before; }
+
+  /// Whether a neighbour has had another latency, from a later version, for so long that its sample has come.
+  bool is_unresolved(LocalTime now) const {
+    return now - offered_since_ > media::kFurthestLatencyChange && receiver_.latency_tracker().is_behind(offered_);
+  }
 
   void hear(const Notice& notice, LocalTime now);
 
@@ -34,9 +39,8 @@ class MissedLatency {
   Duration delay_;
   media::Receiver& receiver_;
   std::deque<std::uint64_t> digests_;  ///< of the versions that it has run, the present one last
-  Duration latency_{};                 ///< of that one
-  bool has_seen_a_change_ = false;
   media::LatencyClaim offered_;
+  LocalTime offered_since_;
   Notice notice_{};
   LocalTime due_ = LocalTime::never();
 };

@@ -1,4 +1,4 @@
-// A few numbers that one box tells all the others, on the beacons' group, with no controller.
+// What one box tells all the others, on the beacons' group, with no controller.
 #pragma once
 
 #include <array>
@@ -7,6 +7,7 @@
 #include "base/bytes.hpp"
 #include "base/ids.hpp"
 #include "control/keyring.hpp"
+#include "control/show/show.pb.h"
 #include "platform/network.hpp"
 #include "wire/datagram.hpp"
 
@@ -22,6 +23,7 @@ enum NoticeKind : std::uint64_t {
   kSendsBackup,
   kRunsVersion,  ///< see nodes/missed_latency.hpp for these two
   kRanVersion,
+  kAsksKeepers,  ///< see nodes/latest_state_check.hpp
 };
 
 /// One box speaks for all that would say the same, because each waits for a time of its own.
@@ -30,13 +32,17 @@ constexpr Duration notice_delay(Uid node) { return 10ms + node % 100'000 * 1us; 
 /// For sending from the address `source`. It has a tag for each generation of keys.
 Blob seal_notice(const Notice& numbers, Uid show, wire::Ipv4 source, const control::Keyring& ring);
 
-/// On both legs.
-void send_notice(const Notice& notice, Uid show, const control::Keyring& ring, platform::Network& network);
+void send_notice(const Notice& notice, Uid show, const control::Keyring& ring, platform::Network& network,
+                 PerLeg<bool> legs = {true, true});
+void send_notice(const control::proto::LongNotice& notice, Uid show, const control::Keyring& ring,
+                 platform::Network& network);
 
-/// By its form alone.
+/// Of either length, and by its form alone.
 bool is_notice(Bytes payload);
 
 /// Empty unless the notice is of this show, under one of these keys, and from the address that sent it first.
 std::optional<Notice> open_notice(const wire::Datagram& datagram, Uid show, const control::Keyring& ring);
+std::optional<control::proto::LongNotice> open_long_notice(const wire::Datagram& datagram, Uid show,
+                                                           const control::Keyring& ring);
 
 }  // namespace corvane::nodes

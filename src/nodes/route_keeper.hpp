@@ -29,6 +29,11 @@ class RouteKeeper final : private control::Playout, private control::RouteClient
   LocalTime run(const timing::SampleClock& samples, const timing::ClockStatus& status, bool mutes_when_unlocked);
 
   media::CatchUpLimits catch_up() const { return agent_.catch_up(); }
+  const control::Table& table() const { return agent_.table(); }
+  bool has_read_disk() const { return agent_.has_read_disk(); }
+  bool is_confirmed() const { return agent_.is_confirmed(); }
+  bool has_played() const { return agent_.table_status().has_value(); }
+  void set_outdated(bool is_outdated) { agent_.set_outdated(is_outdated); }
   bool take_glance() { return agent_.take_glance(); }
   std::optional<control::Order> take_order() { return agent_.take_order(); }
   control::Outlet& outlet() { return outlet_; }

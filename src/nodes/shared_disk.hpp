@@ -1,4 +1,4 @@
-// Lets the two parts of a node that save things share its one disk, which takes one commit at a time.
+// Lets the parts of a node that save things share its one disk, which takes one commit at a time.
 #pragma once
 
 #include <deque>
@@ -38,6 +38,7 @@ class SharedDisk {
 
   Part settings{*this};
   Part routes{*this};
+  Part latest_states{*this};
 
   /// Passes on what the disk has done. Call it before the parts' users run, and next_poll() after.
   void poll(LocalTime now);

@@ -48,6 +48,9 @@ class Converters {
     return std::nullopt;
   }
 
+  /// Files that have missed something are not sent, and source_trouble() says why. For control.
+  virtual void set_file_standing(media::FileStanding /*standing*/) {}
+
   /// Nothing unless the device records takes. For control.
   virtual std::optional<control::RecorderTrouble> recording_trouble() const { return std::nullopt; }
 

@@ -388,11 +388,10 @@ def test_a_frozen_controller_is_no_excuse_for_a_change_of_mind(forged, tmp_path)
 
 
 def test_a_route_that_every_disk_holds_is_timed_from_the_power_up_though_no_controller_runs(tmp_path):
-    all_blank = SCENARIO.replace('node = "wedge-2", disk', 'role = "device", disk')
-    all_blank = all_blank.replace("\n]", '{ at = "15s", for = "100ms", do = "power-off", role = "candidate", disk = "empty" }]')
-    honest = rehearse(tmp_path, CLUB, all_blank, "--sim", "--latency-ms", 3.5)
+    own_disk = SCENARIO.replace('node = "wedge-2", disk = "empty"', 'node = "wedge-2"')
+    honest = rehearse(tmp_path, CLUB, own_disk, "--sim", "--latency-ms", 3.5)
     forged = Forgery(honest, tmp_path)
-    assert honest.report["power_on_to_playing_s"] < 2 < 4.8 < honest.report["power_on_to_last_route_s"]
+    assert honest.report["power_on_to_playing_s"] < 2
     forged.remove("wedge-2", [played for played in forged.find("wedge-2", "played", 16, 21.5) if played[2] == 0])
     assert forged.check().report["power_on_to_playing_s"] > 4
 

@@ -68,14 +68,14 @@ def test_unless_the_crew_then_says_that_the_rack_is_off(tmp_path):
     assert ended_at(forged, 5) < 8
 
 
-@pytest.mark.parametrize("when", ["while both ends have that file", "once they have the show"])
+@pytest.mark.parametrize("when", ["in its first sound", "once they have the show"])
 def test_a_file_that_has_lost_a_was_excuses_no_wrong_content(tmp_path, when):
     renamed = SHOW.replace('name = "mix"', 'name = "main", was = "mix"').replace('stream = "mix"', 'stream = "main"')
     lost = SHOW.replace("stream = [", 'stream = [{ name = "main", from = "desk", channels = 1 }, ')
     restarts = [off(4, 0.5, node, ', disk = "empty", show = "lost.toml"') for node in ("gm", "desk", "amp", "wedge")]
     forged = night(tmp_path, APPLY % (3, "renamed"), off(4, 5, "control"), *restarts, renamed=renamed, lost=lost)
     assert forged.find("conductor", "show-mistake")
-    forged.find("amp", "played", 5 if "both" in when else 10)[0][6] = "wrong"
+    forged.find("amp", "played", 5 if "first" in when else 10)[0][6] = "wrong"
     assert_caught(forged, "wrong content")
 
 

@@ -17,6 +17,8 @@ SHOW = GEAR.replace("outputs = 8", "outputs = 2") + """
 stream = [{ name = "music", from = "box", wav = "music.wav" }]
 route = [{ stream = "music", to = "box" }]
 """
+# A rack whose show names a controller is silent until that has run.
+NO_CONTROLLER = SHOW.replace('controller = [{ name = "control", switch = "core" }]\n', "")
 
 JUNK = """
 import os, random, socket, sys
@@ -389,7 +391,7 @@ def assert_joins_ptp_again(hall, node):
 def test_a_device_holds_hundreds_of_source_specific_joins(hall):
     # Their sender is never started: what is tested is the joins. The one that is heard comes last.
     crowded = (
-        SHOW.replace("outputs = 2 },\n]", 'outputs = 402 },\n  { name = "ghost", kind = "console", switch = "core" },\n]')
+        NO_CONTROLLER.replace("outputs = 2 },\n]", 'outputs = 402 },\n  { name = "ghost", kind = "console", switch = "core" },\n]')
         .replace('"ghost",', '"ghost", ' + at_addresses(7))
         .replace('name = "box",', 'name = "box", ' + at_addresses(HOSTS["box"]))
         .replace("stream = [", 'stream = [{ name = "mic-{1..400}", from = "ghost", channels = 1 }, ')
@@ -416,7 +418,7 @@ def test_a_device_holds_hundreds_of_source_specific_joins(hall):
 
 @at_every_pace
 def test_a_device_that_may_not_have_a_packet_ring_plays_from_sockets(hall):
-    show, noise = write_show(hall)
+    show, noise = write_show(hall, NO_CONTROLLER)
     machines = {name: hall.add_machine(name, number) for name, number in HOSTS.items()}
     machines["gm"].start_node("grandmaster", show)
     machines["amp"].start_node("device", show)
@@ -444,7 +446,7 @@ def test_a_wrong_interface_or_role_is_refused_with_its_fix(hall):
 @at_paces("deadlines")
 @pytest.mark.parametrize("fault", ["link delete red", "address delete 10.1.0.{}/16 dev red"])
 def test_a_device_starts_on_one_network_and_takes_up_the_other_when_it_comes(hall, fault):
-    show, noise = write_show(hall, SHOW.replace('name = "box",', 'name = "box", ' + at_addresses(HOSTS["box"])))
+    show, noise = write_show(hall, NO_CONTROLLER.replace('name = "box",', 'name = "box", ' + at_addresses(HOSTS["box"])))
     machines = {name: hall.add_machine(name, HOSTS[name]) for name in ("gm", "box")}
     machines["box"].ip(fault.format(HOSTS["box"]))
     machines["gm"].start_node("grandmaster", show)
@@ -508,7 +510,7 @@ def test_a_second_node_on_the_same_addresses_refuses_to_start(hall):
 
 @at_paces("deadlines")
 def test_a_device_does_not_play_another_plant_that_has_the_same_show_file(hall):
-    show, _ = write_show(hall, SHOW.replace('to = "box"', 'to = ["box", "amp"]'))
+    show, _ = write_show(hall, NO_CONTROLLER.replace('to = "box"', 'to = ["box", "amp"]'))
     started = {}
     for plant, nodes in (("ours", ("gm", "amp")), ("theirs", ("gm", "box"))):
         folder = hall.folder / plant
@@ -529,7 +531,7 @@ def test_a_device_does_not_play_another_plant_that_has_the_same_show_file(hall):
 @at_paces("deadlines")
 @pytest.mark.parametrize("old_key_file", [False, True])
 def test_a_guest_is_never_played_in_a_plant_with_keys_and_a_sender_may_move_with_no_controller(hall, old_key_file):
-    text = SHOW.replace('to = "box"', 'to = "amp"').replace("wav =", 'group = "239.1.0.1", wav =')
+    text = NO_CONTROLLER.replace('to = "box"', 'to = "amp"').replace("wav =", 'group = "239.1.0.1", wav =')
     show, noise = write_show(hall, text.replace('voters = "devices"', 'voters = "few"'))
     key = ("--key", hall.folder / "show.key")
     assert hall.run(CORVANE, "key", "new", key[1]).returncode == 0

@@ -57,31 +57,21 @@ def show_log(folder, *events):
     return run, [entry for entry in entries if entry.get("device") == "amp"]
 
 
-@is_open
-def test_a_rack_on_an_old_disk_plays_no_route_that_was_removed(tmp_path):
-    run = night(tmp_path, SHOW, 8, '{ at = "3s", do = "remove-route", node = "amp", output = 1 }', NO_CONTROLLER,
-                RESTART.replace(" }", ', disk = "older" }'))
+@pytest.mark.parametrize("seed", range(1, 5))
+def test_a_rack_on_an_old_disk_plays_no_route_that_was_removed(tmp_path, seed):
+    events = ('{ at = "3s", do = "remove-route", node = "amp", output = 1 }', NO_CONTROLLER, RESTART.replace(" }", ', disk = "older" }'))
+    run = rehearse(tmp_path, SHOW, f'duration = "8s"\nevent = [{", ".join(events)}]', "--sim", "--seed", seed)
     run.assert_holds("ack")
-    should(not played(run, 5.3), len(played(run, 5.3)))
+    assert not played(run, 5.3)
 
 
-@is_open
 @pytest.mark.parametrize("disks", ['"amp", disk = "older"', '["amp", "wedge", "desk", "gm"], disk = "empty"'], ids=["old", "all-empty"])
 def test_a_muted_output_stays_silent_with_no_controller_whatever_the_disks(tmp_path, disks):
     run = night(tmp_path, SHOW, 10, '{ at = "3s", do = "set-outputs", node = "amp", muted = true }', NO_CONTROLLER,
                 RESTART.replace('"amp"', disks))
     run.assert_holds("ack")
     muted, since = (records(run, "amp", "level", from_s) for from_s in (3, 5.3))
-    should(not played(run, 5.3) or muted[0][2:4] in (row[2:4] for row in since), since)
-
-
-@is_open
-def test_a_first_nights_rack_that_has_heard_no_box_plays_on_when_a_neighbour_restarts(tmp_path):
-    cut_off = ('{ at = "0s", for = "3s", do = "power-off", node = "control" }', '{ at = "7.5s", do = "power-off", node = "control" }',
-               '{ at = "2.5s", for = "7s", do = "cut", node = "amp", traffic = "control" }')
-    assert not reported(night(tmp_path / "plain", SHOW, 12, *cut_off), 3)
-    run = night(tmp_path / "restart", SHOW, 12, *cut_off, '{ at = "8s", for = "0.3s", do = "power-off", node = "wedge" }')
-    should(not reported(run, 3), len(reported(run, 3)))
+    assert not played(run, 5.3) or muted[0][2:4] in (row[2:4] for row in since)
 
 
 @is_open

@@ -18,7 +18,6 @@ from namespaces import open_hall
 from product import CORVANE, as_file
 from sound import RATE, TAI_AHEAD_S, write_noise
 from stock_clocks import start_ptp4l
-from test_successor_clients import is_open, should
 
 SHOW = """
 name = "Virtual soundcheck"
@@ -240,12 +239,13 @@ def jump_while_one_deck_is_off(hall, studio, jump, controller_returns=True):
     kill(controller, grandmaster, second_deck, studio.recorder)
     error = f"--error-seconds={jump + 3}"
     grandmaster = studio.machines["gm"].start_node("grandmaster", studio.show, error)
-    studio.machines["deck-2"].start_node("device", studio.show, "--disk", hall.folder / "deck-2", error)
+    second_deck = studio.machines["deck-2"].start_node("device", studio.show, "--disk", hall.folder / "deck-2", error)
     if controller_returns:
         studio.machines["control"].start_node("controller", studio.show, "--store", hall.folder / "db", "--api", API)
     studio.start_recorder()
     grandmaster.await_line("clock locked")
     hall.ip(*(f"link set dev deck-1-{leg} up" for leg in ("red", "blue")))
+    return second_deck
 
 
 def steps_of_the_decks(studio):
@@ -278,17 +278,53 @@ def test_after_a_jump_of_show_time_the_status_a_seek_and_a_sender_that_was_off_g
         studio.recorder.await_that(lambda: any(steps_of_the_decks(studio)))
 
 
-@is_open
-def test_a_sender_that_missed_a_jump_of_show_time_is_in_step_with_no_controller(tmp_path):
+def test_a_sender_that_missed_a_jump_of_show_time_is_stopped_until_a_controller_puts_it_in_step(tmp_path):
+    def second_deck_is_sounding():
+        parts = [it for it in tmp_path.glob("takes/*.wav") if it.stat().st_size > 100_000 and first_sample(it) > present_sample()]
+        frames = read_take(max(parts, key=first_sample))[1][-RATE // 2:] if parts else None
+        return frames is None or not frames[:, :8].any() or frames[:, 8:].any()
+
     with open_hall(tmp_path) as hall:
         studio = Studio(hall)
         studio.change("playback", "loop")
         studio.change("record", "start")
-        jump_while_one_deck_is_off(hall, studio, 3600, controller_returns=False)
-        studio.recorder.await_that(lambda: steps_of_the_decks(studio))
-        hall.pace.sleep(8)  # A controller would have told it by then.
-        steps = studio.recorder.await_that(lambda: steps_of_the_decks(studio))
-        should(any(steps), steps)
+        second_deck = jump_while_one_deck_is_off(hall, studio, 3600, controller_returns=False)
+        second_deck.await_line("the place of its WAV files is unconfirmed")
+        second_deck.await_line("its WAV files are stopped, because it missed a jump")
+        studio.recorder.await_that(lambda: not second_deck_is_sounding())
+        studio.machines["control"].start_node("controller", studio.show, "--store", tmp_path / "db", "--api", API)
+        studio.recorder.await_that(lambda: any(steps_of_the_decks(studio)))
+
+
+def test_a_keeper_stops_a_sender_that_missed_a_jump_though_the_sender_that_saw_it_is_off(tmp_path):
+    with open_hall(tmp_path) as hall:
+        studio = Studio(hall)
+        studio.change("playback", "play", "0s")
+        second_deck = jump_while_one_deck_is_off(hall, studio, 3600, controller_returns=False)
+        second_deck.await_line("it missed a jump")
+        hall.pace.sleep(3)
+        kill(studio.nodes[2], second_deck)
+        studio.machines["deck-2"].start_node("device", studio.show, "--disk", tmp_path / "deck-2")
+        studio.machines["control"].start_node("controller", studio.show, "--store", tmp_path / "db", "--api", API)
+        studio.recorder.await_that(lambda: "it missed a jump" in studio.ask("status").stdout)
+        studio.machines["deck-1"].start_node("device", studio.show, "--disk", tmp_path / "new")
+        studio.change("playback", "play", "0s")
+        studio.recorder.await_that(lambda: (it := studio.ask("status")).stdout and "it missed a jump" not in it.stdout)
+
+
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+def test_a_sender_that_missed_a_playback_command_is_stopped_with_no_controller(tmp_path, disk):
+    with open_hall(tmp_path) as hall:
+        studio = Studio(hall)
+        controller, _, _, second_deck = studio.nodes
+        studio.change("playback", "loop")
+        kill(second_deck)
+        studio.recorder.await_that(lambda: studio.ask("playback", "stop", "--wait", 1) and studio.state()["playback"] == "stopped")
+        studio.change("route", "add", "band", "rec:1")
+        hall.pace.sleep(2)
+        kill(controller)
+        deck = studio.machines["deck-2"].start_node("device", studio.show, "--disk", tmp_path / ("deck-2" if disk == "kept" else "new"))
+        deck.await_line("its WAV files are stopped, because it missed a `playback` command")
 
 
 def test_a_full_disk_ends_the_take_with_an_alarm_and_the_device_plays_on(tmp_path):

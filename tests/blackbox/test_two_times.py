@@ -113,14 +113,15 @@ def test_so_it_is_whichever_time_is_ahead_and_by_however_little(tmp_path, error)
 @pytest.mark.parametrize("world", WORLDS)
 def test_a_field_that_began_alone_on_a_calendar_an_hour_out_joins_without_a_break(tmp_path, world):
     scenario = """
-        duration = "14s"
+        duration = "16s"
         event = [
-          { at = "0s", for = "7s", do = "cut", link = "far-*.up" },
-          { at = "0s", for = "500ms", do = "power-off", node = "gm-far", clock_error = "1h" },
+          { at = "2s", for = "7s", do = "cut", link = "far-*.up" },
+          { at = "2s", for = "100ms", do = "power-off", node = "*", except = "gm-far" },
+          { at = "2s", for = "500ms", do = "power-off", node = "gm-far", clock_error = "1h" },
         ]"""
     run = play(tmp_path, scenario, world, far_grandmaster=True)
-    assert_aligned(run, 9, 13.5)
-    assert_unbroken(heard(run, "far-amp-4", CROWD, 4, 13.5)[0])
+    assert_aligned(run, 11, 15.5)
+    assert_unbroken(heard(run, "far-amp-4", CROWD, 6, 15.5)[0])
     assert run.report["all_locked_at_end"]
 
 

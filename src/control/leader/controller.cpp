@@ -180,6 +180,7 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::I
     troubles_.note_total(Trouble::Kind::forged, delivery.from, status->differing_copies, arrived);
     note_second_sender(delivery.from, *status, arrived);
   }
+  if (std::holds_alternative<proto::TableReport>(*delivery.message)) term_->show().note_table(delivery.from);
   term_->receivers().hear(leg, delivery.from, std::move(*delivery.message), arrived, now_());
   return true;
 }

@@ -13,15 +13,15 @@ constexpr std::int64_t kSameAge = media::samples_in(4s);
 /// Reports whose times differ by more, after allowing for when they came, may be of different show times.
 constexpr std::int64_t kSameTime = media::samples_in(250ms);
 
-/// Whether a sender was off during a jump that the `other` has on its disk. If its command lapsed at a time which that
-/// jump does not explain, it is the other that has missed something.
+}  // namespace
+
+/// If its command lapsed at a time which that jump does not explain, it is the other that has missed something.
 bool has_missed_a_jump(const proto::FilePlace& place, const proto::FileReport& other) {
   const media::SampleTime lapsed_at{place.lapsed_at() - other.place().jumps()};
   return place.jump_count() < other.saved_jump_count() &&
          !(place.has_lapsed() && media::has_time_gone_back({place.command()}, lapsed_at));
 }
 
-/// Whether the `own` sender may yet see a jump that the `other` has had, or the reverse.
 bool may_be_of_two_times(const proto::FileReport& own, const proto::FileReport& other, Duration heard_later_by) {
   if (own.now() == 0) return false;
   const std::int64_t apart = own.now() - other.now() - media::samples_in(heard_later_by);
@@ -29,7 +29,11 @@ bool may_be_of_two_times(const proto::FileReport& own, const proto::FileReport& 
   return std::abs(apart) > kSameTime || !(other.is_settled() || would_show);
 }
 
-}  // namespace
+bool knows_better(const proto::FileReport& one, const proto::FileReport& other) {
+  if (one.is_witness() || other.is_witness()) return !other.is_witness();
+  const std::int64_t older_by = one.held_for() - other.held_for();
+  return older_by > kSameAge || (older_by >= -kSameAge && has_missed_a_jump(other.place(), one));
+}
 
 media::FilePlace place_of(const proto::FilePlace& place) {
   return {{place.command()}, place.jumps(), place.has_lapsed(), {place.lapsed_at()}, place.jump_count()};
@@ -50,6 +54,7 @@ void fill_in(proto::FileReport& message, const media::FileReport& report) {
   message.mutable_place()->set_lapsed_at(report.place.lapsed_at.n);
   message.mutable_place()->set_jump_count(report.place.jump_count);
   message.set_saved_jump_count(report.saved_jump_count);
+  message.set_is_saved(report.is_saved);
   message.set_now(report.now.n);
   message.set_held_for(report.held_for);
   message.set_is_witness(report.is_witness);

@@ -160,6 +160,7 @@ void ShowClient::hear(const proto::ShowDirective& directive) {
     if (directive.sequence() == report().sequence()) file_place_ = place_of(directive.file_place());
     return;
   }
+  if (directive.has_latest()) return void(latest_ = directive);
   if (directive.sequence() < obeys_from_ || !(directive.stand_by() || may_take(id_of(directive.version())))) return;
   stirred_ = owes_report_ = true;
   if (directive.has_fetch()) {

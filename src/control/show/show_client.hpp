@@ -82,6 +82,12 @@ class ShowClient {
   void note_files(const std::optional<media::FileReport>& files);
   /// Where the leader has said that the files belong, since the last call.
   std::optional<media::FilePlace> take_file_place() { return std::exchange(file_place_, std::nullopt); }
+  /// A directive for a keeper, if one has come since the last call.
+  std::optional<proto::ShowDirective> take_latest() { return std::exchange(latest_, std::nullopt); }
+  void note_latest(const proto::LatestReceipt& receipt) {
+    *report().mutable_latest() = receipt;
+    stirred_ = owes_report_ = true;
+  }
   void on_failed(const std::string& why);
   void on_fenced() { on_failed({}); }
 
@@ -133,6 +139,7 @@ class ShowClient {
   std::optional<NodeSettings> settings_;
   std::optional<NodeSettings> passed_over_;  ///< the disk's, if the box was started with another show's file
   std::optional<media::FilePlace> file_place_;
+  std::optional<proto::ShowDirective> latest_;
   proto::Copy copy_;
   proto::KeeperState keeper_;  ///< it is reported only once it is on the disk
   proto::Copy accepted_;

@@ -115,6 +115,7 @@ ShowLeader::ShowLeader(const Context& context, Host& host, const Contents& store
                Random(entropy).fork(2)),
       duplicates_(Random(entropy).fork(3)),
       duplicates_by_node_(Random(entropy).fork(4)),
+      latest_(context.show, boxes_, context.transport, Random(entropy).fork(5)),
       first_{
           context.file.uid, kFirstShowVersion,
           Random(context.compiler.digest(context.file.document)).fork(context.outlet.keys().ring().plant_id).next()} {
@@ -405,6 +406,7 @@ bool ShowLeader::hear(Leg leg, ControlTransport::Signer signer, proto::ShowRepor
   if (has_progressed && gathering > 0ns) review_at_ = std::min(review_at_, now + gathering);
   is_stirred_ |= has_progressed && gathering == 0ns;
   distributor_.hear(*box, has_progressed, now);
+  if (is_founded()) latest_.hear(*box, id());
   note_troubles(*box, now);
   if (auto correction = correct_files(boxes_, *box))
     context_.transport.send(signer.holder, std::move(*correction), signer, leg);
@@ -485,7 +487,7 @@ LocalTime ShowLeader::run(LocalTime now) {
       switches_.follow(id().version);
       serve_keys();
     }
-    next = std::min(next, switches_.send(now));
+    next = std::min({next, switches_.send(now), latest_.run(host_.mirrors(), id(), now)});
   }
   return std::min(next, distributor_.send(now));
 }

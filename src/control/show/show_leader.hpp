@@ -10,6 +10,7 @@
 #include "control/leader/trouble_log.hpp"
 #include "control/show/applies.hpp"
 #include "control/show/duplicates.hpp"
+#include "control/show/latest_states.hpp"
 
 namespace corvane::control {
 
@@ -46,6 +47,7 @@ class ShowLeader {
   /// False for a second box of the same name, whose address must not be taken for the first's.
   bool hear(Leg leg, ControlTransport::Signer signer, proto::ShowReport&& report, LocalTime now);
   void hear(Uid node, const StatusReport& report, LocalTime now) { switches_.hear(node, report.saved_settings, now); }
+  void note_table(Uid device) { latest_.note_table(device); }
   LocalTime run(LocalTime now);
   /// In place of run(). It keeps the views up to date, and changes nothing.
   LocalTime stand_by(LocalTime now);
@@ -137,6 +139,7 @@ class ShowLeader {
   Applies applies_;
   DuplicateDetector duplicates_;  ///< by the name on the box
   DuplicateDetector duplicates_by_node_;
+  LatestStates latest_;
 
   std::shared_ptr<const StoredShow> stored_;
   ShowId first_;  ///< the version that the file would found

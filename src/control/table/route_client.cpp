@@ -163,6 +163,7 @@ void RouteClient::hear(Uid controller, const proto::Grant& grant) {
   attachment_.attach(grant);
   driver_.note_grant(status());
   tell({.cause = TableCause::other, .key = controller});
+  if (lacks_table_) patience_ends_.reset();  // the mailbox follows
   inbox_ = {.leader = grant.leader(), .heard_on_both = inbox_.heard_on_both};
   health_.leader = controller;
   status().session = attachment_.session();
@@ -211,7 +212,7 @@ void RouteClient::note_new_table(TableCause cause) {
   driver_.note_change();
   unsaved_receipts_.clear();
   must_follow_ = must_name_ = true;
-  if (lacks_table_) patience_ends_.reset();  // the mailbox follows the mirror
+  if (lacks_table_) patience_ends_.reset();  // a grant may follow
 }
 
 /// Follows every change of the table's rows.
@@ -409,7 +410,7 @@ LocalTime RouteClient::follow_table(LocalTime now, std::optional<media::SampleTi
   // A new leader does not call a device that has left the show, so that device falls silent by its settings alone.
   const Table& played = is_blank(table_) || !has_outputs_ ? file_table_ : table_;
   if (&played == &file_table_ || std::exchange(must_name_, false)) name_streams(played);
-  if (std::exchange(lacks_table_, &played == &file_table_) && !lacks_table_) driver_.forget_levels();
+  if (std::exchange(lacks_table_, &played == &file_table_ || is_outdated_) && !lacks_table_) driver_.forget_levels();
   playout_.set_lacks_table(lacks_table_);
   switcher_.follow(played);
   must_prove_ = true;
@@ -417,8 +418,9 @@ LocalTime RouteClient::follow_table(LocalTime now, std::optional<media::SampleTi
 }
 
 LocalTime RouteClient::drive_outputs(LocalTime now) {
-  if (switcher_.revision() == 0) return LocalTime::never();
-  const LocalTime next = driver_.run(lacks_table_ || is_blank(table_) ? file_table_ : table_, switcher_, now);
+  // The levels of a table that is about to end a silence are set as it does, with no ramp.
+  if (switcher_.revision() == 0 || (lacks_table_ && must_follow_)) return LocalTime::never();
+  const LocalTime next = driver_.run(is_blank(table_) ? file_table_ : table_, switcher_, now);
   must_prove_ |= driver_.take_news();
   if (auto held = driver_.take_held_mutes()) {
     status().held_mutes = std::move(*held);

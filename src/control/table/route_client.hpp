@@ -63,6 +63,15 @@ class RouteClient {
   OutputDriver::Ceilings hand_over(LocalTime now) const { return driver_.hand_over(switcher_.tails(), now); }
   void inherit(const OutputDriver::Ceilings& ceilings) { driver_.inherit(ceilings); }
 
+  const Table& table() const { return table_; }
+  bool has_read_disk() const { return disk_ != Disk::opening; }
+  /// By a leader, since power-up.
+  bool is_confirmed() const { return is_table_confirmed_; }
+  /// While a keeper knows of something later than the device has, its routes are silent.
+  void set_outdated(bool is_outdated) {
+    if (std::exchange(is_outdated_, is_outdated) != is_outdated) must_follow_ = stirred_ = true;
+  }
+
   /// Show time has jumped by this much, as when two times meet.
   void renumber(Duration by);
 
@@ -144,6 +153,7 @@ class RouteClient {
 
   Table file_table_;
   bool has_outputs_ = false;
+  bool is_outdated_ = false;
   bool lacks_table_ = false;  ///< so the routes that the switcher follows are silent
   bool must_follow_ = true;   ///< the switcher has yet to be told of a change
   bool must_prove_ = false;

@@ -189,6 +189,13 @@ const Source* Table::source(StreamKey stream) const {
   return found == sources_.end() ? nullptr : &found->second;
 }
 
+std::uint64_t Table::digest_of_sound() const {
+  std::uint64_t sum = 0;
+  for (auto each = rows_.begin(); each != rows_.end() && each->first.first <= Kind::kCue; ++each)
+    sum += each->second->digest;
+  return sum;
+}
+
 Table Table::draft() const {
   Table copy;
   copy.head_ = head_;

@@ -94,6 +94,9 @@ class Table {
   std::vector<const proto::Row*> rows(Kind kind) const;
   bool has_rows(Kind kind) const;
 
+  /// Of the rows that decide what the outputs play, now and later.
+  std::uint64_t digest_of_sound() const;
+
   /// A copy to try operations on. It is cheap, because it lacks the closed receipts.
   Table draft() const;
 
