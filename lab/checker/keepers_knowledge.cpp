@@ -71,7 +71,7 @@ Spans told_of_last_table(const CheckContext& context, NodeId device, std::size_t
     for (const Leg leg : kLegs) {
       const Spans apart = troubled(context, show::path_between(context.show, keeper, device, leg));
       // It plays nothing in its first second.
-      const Span starting = between(start_of(span) + kSwitchOver, start_of(span) + kTableWait);
+      const Span starting = between(start_of(span) + kRelearning, start_of(span) + kTableWait);
       told = std::min(
           told, intersects(apart, starting) ? first_clear(apart, start_of(span), kAskingAgain) : end_of(starting));
     }

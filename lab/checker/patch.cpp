@@ -209,8 +209,12 @@ bool PatchJudge::judge_running(const Piece& piece) {
     if (contains(piece.allowed.allowing(spell->feed), spell->feed.outputs())) continue;
     const TrueTime from = std::clamp(spell->started, start_of(piece.time), end_of(piece.time) - 1ns);
     const Span time = between(from, std::clamp(spell->stopped, from + 1ns, end_of(piece.time)));
-    // hear_sound() holds the routes of a blank table to silence, and may_lack_table() says how long that may last.
-    if (contains(blank_, spell->started.ns) && contains(prolonged(blank_, kSwitchOver), time)) continue;
+    // hear_sound() holds the routes of a blank table to silence, so these are late, and not wrong.
+    if (contains(blank_, spell->started.ns) && contains(prolonged(blank_, kSwitchOver), time)) {
+      if (!std::exchange(was_blank_too_long_, true))
+        blame(Promise::play, spell->feed, start_of(time), "was still silent for want of a table", true);
+      continue;
+    }
     if (contains(rack_.serves_another_show, time) &&
         is_asked_of_another_show(context_, rack_.node, spell->feed, end_of(piece.time))) {
       excuse(context_.report, "another-show", length_of(Spans(Span{spell->from, spell->until} & piece.stamps)));

@@ -111,6 +111,7 @@ class PatchJudge {
   Spans unconfirmed_;
   Spans told_;  ///< see told_of_last_table()
   bool has_sounded_blank_ = false;
+  bool was_blank_too_long_ = false;
   Spans joining_;  ///< after each new table
   TrueTime has_time_ = TrueTime::never();
   bool has_lost_time_ = false;

@@ -8,7 +8,8 @@ import sqlite3
 import pytest
 from live import eventually, running
 from patching import apis_of, labels, playing
-from product import REPOSITORY
+from product import REPOSITORY, rehearse
+from test_limits import records
 
 SAMPLES = REPOSITORY / "tests" / "samples"
 SAVED = {("amp", 1, "main"), ("amp", 3, "vocal")}
@@ -90,3 +91,15 @@ def test_a_refused_disk_or_a_flipped_bit_raises_an_alarm(tmp_path, sample, words
         assert alarm["nodes"] == ["amp"] and words in alarm["advice"]
         eventually(lambda: playing(plant) == (SAVED if "format-3" in sample else {("amp", 1, "main")}))
     assert "format-3" in sample or (tmp_path / "amp.disk").read_bytes() == disk
+
+
+@pytest.mark.rig
+@pytest.mark.parametrize("disks, plays", [(["amp.disk"], True), (["amp.disk", "gm.disk"], False)])
+def test_a_recorded_keeper_silences_a_rack_whose_recorded_disk_lacks_a_mute(tmp_path, disks, plays):
+    (tmp_path / "disks").mkdir()
+    for disk in disks:
+        shutil.copy(SAMPLES / "keeper-record" / disk, tmp_path / "disks")
+    night = 'duration = "4s"\nevent = [{ at = "0s", do = "power-off", node = "control" }]'
+    run = rehearse(tmp_path, (SAMPLES / "show.toml").read_text(), night, "--lockstep", "--disks", tmp_path / "disks")
+    assert bool(records(run, "amp", "played")) == plays
+    assert any(gap[-1] == "no-table" for gap in records(run, "amp", "gap")) != plays

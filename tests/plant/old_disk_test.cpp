@@ -149,12 +149,13 @@ TEST_F(ARackThatAsksTheKeepers, BreaksKeepIfItPlaysAnOldDiskThoughAKeeperKnowsBe
   // The keepers' answers are cut, and the evidence is made to say that only pictures were.
   for (const char* request : {R"(do = "remove-route", output = 1)", kMute}) {
     const Rehearsal run = on_an_old_disk(
-        request, kNoController + kOldDisk + R"(, { at = "4.9s", do = "cut", node = "amp", traffic = "control" })");
+        request, kNoController + kOldDisk +
+                     R"(, { at = "4.9s", do = "cut", node = "amp", traffic = "control", direction = "down" })");
     ASSERT_TRUE(run.holds({Promise::play, Promise::keep})) << request;
     const std::filesystem::path path = run.folder() / "evidence" / "conductor.txt";
     std::string text;
     std::getline(std::ifstream(path), text, '\0');
-    for (std::size_t at = 0; (at = text.find(" - 2 cut", at)) != std::string::npos;) text.replace(at, 4, " - 8");
+    for (std::size_t at = 0; (at = text.find(" down 2 cut", at)) != std::string::npos;) text.replace(at, 7, " down 8");
     std::ofstream(path) << text;
     EXPECT_EQ(checker::check({run.folder()}).value().verdict(Promise::keep), checker::Verdict::broken) << request;
   }
