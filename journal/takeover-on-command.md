@@ -23,7 +23,7 @@ A command is refused while a leader is heard, and is not kept: one that was give
 
 ## Wrong guesses
 
-- **That the command alone mends the jump-back case.** A crew can give it beyond a split, and the first leader's older request then still undid the later work.
+- **That the command alone mends the jump-back case.** A crew can give it beyond a split, and by reading, the first leader's older request would then still undo the later work.
   The cause was an exception: after a jump back, a leader took its waiting request for the later. That now holds only for an empty store.
   A store that has served the rack, and finds another's session there, knows that another leader has worked.
 - **That mutes already worked at a standby.** They went out only from a controller with no store at all. They now go out whenever it does not lead.
@@ -39,3 +39,6 @@ So does a laptop that is started as the first controller with an empty store. Bo
 
 A second store is no longer drawn by `--mixed`. With `--two-stores` the crew commands either controller at random times, also beyond a split, and the
 checker holds every takeover to a command.
+
+Of 150 nights from 820000000 with `--mixed --two-stores`, two failed, and neither is traced. In 820000060 a retried mute ended `superseded` at one output, where the checker's table
+has it muted. The second store took no request there. In 820000147 a rack played at another latency than others, unmarked.

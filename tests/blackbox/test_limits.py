@@ -1,7 +1,9 @@
 """Each of docs/limits.md's limits, as two runs that a node cannot tell apart and the answer that it gives in both."""
 
+import subprocess
+
 import pytest
-from product import REPOSITORY, as_file, corvane, rehearse
+from product import CORVANE, REPOSITORY, as_file, corvane, rehearse
 
 
 @pytest.fixture(autouse=True)
@@ -109,6 +111,13 @@ def test_a_copy_of_one_of_many_voters_gives_no_second_lock_behind_transparent_sw
                 '{ at = "4s", for = "1s", do = "power-off", node = "spare", spare = "west-desk" }')
     # Each half has nine votes, and eight of the first sixteen.
     assert states(run, "west-1", 10) == states(run, "east-1", 10) == {"holdover"}
+
+
+def test_a_new_show_on_real_gear_is_refused_with_over_16_voters(tmp_path):
+    as_file('voters = "devices"\n' + EAST_AND_WEST.replace("SIDE", "west").replace("{1..2}", "{1..8}"), tmp_path / "many.toml")
+    words = "--show", tmp_path / "many.toml", "--red", "none0", "--blue", "none1", "--store", tmp_path / "store.db", "--insecure"
+    done = subprocess.run([CORVANE, "controller", "controller", *words], capture_output=True, text=True)
+    assert done.returncode != 0 and "it has 17 voters" in done.stderr
 
 
 def test_a_first_night_without_a_zone_looks_like_a_split_and_is_in_holdover_until_the_crew_says(tmp_path):
