@@ -22,11 +22,22 @@ bool differs_for(const CheckContext& context, NodeId device, const Run& run, con
          (own && own->birth_of({false, device}) != later.birth_of({false, device}));
 }
 
+/// The rest of a time after a lost disk, from when the device first held another table than it had before.
+Span with_another_table(const CheckContext& context, NodeId device, Span behind) {
+  if (!context.table_steps.contains(device)) return behind;
+  std::optional<std::uint64_t> before;
+  for (const auto& [at, step] : context.table_steps.at(device)) {
+    if (at < start_of(behind)) before = step.table;
+    if (at >= start_of(behind) && step.table != before) return between(std::min(at, end_of(behind)), end_of(behind));
+  }
+  return {};
+}
+
 }  // namespace
 
 Spans may_be_outdated(const CheckContext& context, NodeId device, const ExpectedRoutes& expected,
                       const Spans& unconfirmed) {
-  Spans times = expected.behind();
+  Spans times = mapped(expected.behind(), [&](Span span) { return with_another_table(context, device, span); });
   // A keeper that was away when both copies went back still knows of what was lost.
   if (!expected.double_losses().empty())
     times += between(std::ranges::min(expected.double_losses()), TrueTime::never());
