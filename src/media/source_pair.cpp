@@ -79,9 +79,9 @@ bool SourcePair::unselected_lacks_input() const {
 
 // A sender that has only stalled goes on where it left off, and the latency may have covered all of that.
 void SourcePair::before_first_plays(const Copy& copy, ShowTime now) {
-  if (failed_ && copy.stamp >= *failed_) {
+  if (failed_ && copy.stamp >= *failed_ && can_fail_over()) {
     returned_ = returned_.value_or(now);
-    backup_leads_from_.set(std::min(*failed_, backup_from_.get()));
+    backup_leads_from_.set(*failed_);
     end_wait_for_backlog(now);
   } else {
     forget_failure();
@@ -148,11 +148,15 @@ void SourcePair::after_backup_came(const Copy& copy, bool has_played, ShowTime n
   weigh_missing_channels(copy, now);
 }
 
+bool SourcePair::can_fail_over() const {
+  return !is_on_backup() && first.parts_playing == backup.parts_used &&
+         std::ranges::none_of(std::span(first.parts).first(first.parts_used), &Playout::stopped);
+}
+
 // The first source stays answerable for the packets whose deadlines have passed, as it may have reported them.
 void SourcePair::fail_over(ShowTime now) {
+  if (!can_fail_over()) return;
   const auto parts = std::span(first.parts).first(first.parts_used);
-  if (is_on_backup() || first.parts_playing != backup.parts_used || std::ranges::any_of(parts, &Playout::stopped))
-    return;
   const SampleTime from = std::max(*failed_, whole_millisecond(sample_at(now) - samples_in(first.latency) + 1));
   for (Playout& part : parts) part.report_stats();
   backup_leads_from_.set(from);

@@ -53,6 +53,7 @@ class SourcePair {
   void weigh_missing_channels(const Copy& copy, ShowTime now);
   void end_wait_for_backlog(ShowTime now);
   void forget_failure();
+  bool can_fail_over() const;
   void fail_over(ShowTime now);
 
   Shared<SampleTime> backup_from_;

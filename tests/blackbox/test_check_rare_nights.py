@@ -1,12 +1,14 @@
 """Rare nights that the checker must pass, each beside the nearest dishonest one."""
 
+import subprocess
+
 import pytest
 from forgery import SECOND
 from test_check_requests import SHOW, add, night, off
 from test_check_restores import crew
 from test_check_steps import UNASKED, WIDER, assert_caught, receiver_of_another_night
 from test_check_versions import APPLY
-from test_swarm import assert_all_hold
+from test_swarm import SWARM
 
 WITHOUT_AMP = SHOW.replace('["amp", "wedge"]', '"wedge"')
 ADDED_AGAIN = [APPLY % (3, "less"), APPLY % (5, "same")]
@@ -23,8 +25,9 @@ ADDED_AGAIN = [APPLY % (3, "less"), APPLY % (5, "same")]
         pytest.param(582_000_143, id="an-old-disk-has-the-scenes-of-a-rack-that-was-added-again"),
     ],
 )
-def test_the_checker_raises_no_false_alarm_when(seed):
-    assert_all_hold(seed, 1, "--mixed", voters=())
+def test_the_checker_finds_no_wrong_answer_when(seed):
+    done = subprocess.run([SWARM, "--mixed", f"--first={seed}", "--seeds=1"], capture_output=True, text=True)
+    assert "\n0 wrong," in done.stdout, done.stdout + done.stderr
 
 
 def test_a_gap_before_a_freeze_must_still_be_reported(tmp_path):

@@ -95,6 +95,9 @@ bool has_changed_settings(const proto::Receipt& receipt, const Outputs& before, 
     const std::size_t end = std::min(std::size_t{range.first()} + range.count(), before.size());
     for (std::size_t index = range.first(); index < end; ++index) {
       if (index >= after.size()) return true;
+      if (has_set(receipt, Setting::restore_mutes) && before[index].is_restoring() &&
+          setting_of(before[index], Setting::mute) > setting_of(after[index], Setting::mute))
+        return true;
       for (std::size_t each = 0; each < kKeptSettings; ++each) {
         const auto setting = static_cast<Setting>(each);
         if (has_set(receipt, setting) && setting_of(before[index], setting) != setting_of(after[index], setting))
