@@ -80,6 +80,15 @@ bool is_in_every_try(const CheckContext& context, const Request& request, NodeId
   });
 }
 
+/// Whether by then the store has been lost, and some device has been out of the show.
+bool may_have_lost_a_removed_table(const CheckContext& context, TrueTime at) {
+  if (std::ranges::none_of(store_losses(context), [&](TrueTime lost) { return lost < at; })) return false;
+  for (NodeId node = 0; node < context.node_count(); ++node) {
+    if (context.is_device(node) && intersects(context.history.node(node).not_in_show, between({}, at))) return true;
+  }
+  return false;
+}
+
 std::set<NodeId> places_on(const CheckContext& context, NodeId cables) {
   std::set<NodeId> places{cables};
   for (const Stay& stay : context.stays) {
@@ -260,7 +269,7 @@ void LevelJudge::judge(const std::map<NodeId, Rack>& racks, const Rack& rack) {
   }
   for (const Request& request : context_.requests.all()) {
     if (!request.settings.contains(rack.node)) continue;
-    judge_acknowledgement(request, rack.node);
+    judge_acknowledgement(request, rack);
     judge_haste(request, rack.node, racks.at(cables_of(context_, rack.node, request.accepted)));
   }
 }
@@ -361,7 +370,8 @@ void LevelJudge::judge_tones(NodeId cables, std::int64_t output) {
   }
 }
 
-void LevelJudge::judge_acknowledgement(const Request& request, NodeId place) {
+void LevelJudge::judge_acknowledgement(const Request& request, const Rack& rack) {
+  const NodeId place = rack.node;
   const Outcome outcome = request.outcome_at(place);
   if (outcome != Outcome::acknowledged && outcome != Outcome::unprotected) return;
   // An outcome that lists no receivers comes from the keepers, and only repeats another store's.
@@ -388,6 +398,10 @@ void LevelJudge::judge_acknowledgement(const Request& request, NodeId place) {
     };
     const bool is_audible = std::ranges::count(kAudible, edit.setting) > 0 || edit.tone.length > 0s;
     if (!is_audible || std::ranges::any_of(boxes, was_in_force)) continue;
+    // A device that has left the show is silent, and sets no level, while its table takes what was waiting for it.
+    if (contains(context_.history.node(place).not_in_show, request.closed.ns) && boxes == std::set{place} &&
+        !contains(when_routed(context_, rack, output), request.closed.ns))
+      continue;
     if (!is_in_every_try(context_, request, place, output, edit.setting)) continue;
     return complain(Promise::ack, place, output, request.closed,
                     fmt::format("request {} was acknowledged, but it had not been {}", request.reply.order,
@@ -405,6 +419,10 @@ void LevelJudge::judge_haste(const Request& request, NodeId place, const Rack& b
   const auto ended_its_ticket = [&](TrueTime lost) { return request.ticket_since < lost && lost < request.accepted; };
   if (request.reply.outcome == Outcome::superseded && request.settled.empty() && request.ticket_since &&
       std::ranges::any_of(store_losses(context_), ended_its_ticket))
+    return;
+  // Nor does a retry start that would be refused, but for an earlier try that a removed receiver may have taken.
+  if (request.reply.outcome == Outcome::superseded && request.settled.empty() &&
+      may_have_lost_a_removed_table(context_, request.accepted))
     return;
   const NodeId cables = box.node;
   const Span limit = between(request.accepted, request.accepted + kMuteLimit);

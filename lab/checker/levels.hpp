@@ -48,7 +48,7 @@ class LevelJudge {
   void judge_output(const Rack& rack, std::int64_t output, const Spans& sounding);
   void judge_tails(const Rack& rack, std::int64_t output, control::Setting setting, const Values& allowed);
   void judge_tones(NodeId cables, std::int64_t output);
-  void judge_acknowledgement(const Request& request, NodeId place);
+  void judge_acknowledgement(const Request& request, const Rack& rack);
   void judge_haste(const Request& request, NodeId place, const Rack& box);
   void blame(NodeId cables, std::int64_t output, control::Setting setting, std::int32_t value, TrueTime at);
   void complain(Promise promise, NodeId cables, std::int64_t output, TrueTime at, std::string what);

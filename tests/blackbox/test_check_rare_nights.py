@@ -1,14 +1,12 @@
 """Rare nights that the checker must pass, each beside the nearest dishonest one."""
 
-import subprocess
-
 import pytest
 from forgery import SECOND
 from test_check_requests import SHOW, add, night, off
 from test_check_restores import crew
 from test_check_steps import UNASKED, WIDER, assert_caught, receiver_of_another_night
 from test_check_versions import APPLY
-from test_swarm import SWARM
+from test_swarm import assert_all_hold
 
 WITHOUT_AMP = SHOW.replace('["amp", "wedge"]', '"wedge"')
 ADDED_AGAIN = [APPLY % (3, "less"), APPLY % (5, "same")]
@@ -20,14 +18,13 @@ ADDED_AGAIN = [APPLY % (3, "less"), APPLY % (5, "same")]
         pytest.param(553_000_199, id="a-rack-beyond-a-fork-misses-a-change-of-latency"),
         pytest.param(580_000_377, id="the-controller-times-a-change-of-latency-by-another-time"),
         pytest.param(580_000_871, id="a-retry-reports-the-receipt-of-a-rack-that-was-added-again"),
-        pytest.param(580_002_796, id="a-rack-is-added-again-under-a-name-that-no-box-has"),
         pytest.param(581_001_276, id="a-box-with-a-long-latency-is-released"),
         pytest.param(582_000_143, id="an-old-disk-has-the-scenes-of-a-rack-that-was-added-again"),
+        pytest.param(640_002_490, id="a-rack-that-has-left-the-show-takes-a-gain"),
     ],
 )
-def test_the_checker_finds_no_wrong_answer_when(seed):
-    done = subprocess.run([SWARM, "--mixed", f"--first={seed}", "--seeds=1"], capture_output=True, text=True)
-    assert "\n0 wrong," in done.stdout, done.stdout + done.stderr
+def test_the_checker_raises_no_false_alarm_when(seed):
+    assert_all_hold(seed, 1, "--mixed", voters=())
 
 
 def test_a_gap_before_a_freeze_must_still_be_reported(tmp_path):
