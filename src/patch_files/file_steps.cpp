@@ -107,8 +107,14 @@ class Runner {
   std::string why_not() const {
     if (!asked_.mistake.empty() || !edit_) return asked_.mistake.empty() ? asked_.why_not_to_apply : asked_.mistake;
     // An apply is superseded too if it never committed, or was on the side of a fork that lost.
-    const bool may_be_lost = edit_->outcome == Outcome::superseded && (asked_.edit || !is_current_) &&
-                             desk_.show()->request != control::key_of(edit_->id);
+    const bool is_superseded =
+        edit_->outcome == Outcome::superseded && desk_.show()->request != control::key_of(edit_->id);
+    // The saved routes and levels suit only the saved show.
+    const bool is_overtaken =
+        patch_.restores && std::ranges::any_of(edit_->receivers, [&](const Progress& it) {
+          return it.receiver == Progress::kTheShow && it.version > 0 && it.version < desk_.show()->version;
+        });
+    const bool may_be_lost = (is_superseded || is_overtaken) && (asked_.edit || !is_current_);
     return may_be_lost ? "another version of the show has taken the place of its own; send the file again" : "";
   }
 

@@ -263,5 +263,40 @@ TEST_F(LoudBackup, MutesTheRoutesThatMayFailOverToTheStream) {
   EXPECT_EQ(mutes(), "RRRRRR");
 }
 
+/// The restore has stopped after its apply, and another file is applied before it is sent again.
+class OvertakenRestore : public LoudBackup {
+ protected:
+  OvertakenRestore() {
+    plant.model.node(kPlayer).cut = {true, true};
+    EXPECT_THAT(told(), HasSubstr("apply step: player: "));
+    cut(std::array{kPlayer}, false);
+  }
+
+  void plan_again() {
+    const std::string id = steps.request.id;
+    steps = plant.steps_to_restore(backup);
+    steps.request.id = id;
+  }
+};
+
+TEST_F(OvertakenRestore, GivesAnotherFileNeitherItsLevelsNorItsUnmute) {
+  EXPECT_THAT(plant.apply(with_mics("from = 'player', wav = 'other.wav'")), IsAcknowledged());
+  EXPECT_THAT(told(), HasSubstr("unavailable: it stopped at its patch step: the show is changing"));
+  plan_again();
+  EXPECT_THAT(told(), testing::AllOf(HasSubstr("superseded: "), HasSubstr("another version of the show"),
+                                     testing::EndsWith("left muted: amp:1-2, wedge:1-2")));
+  EXPECT_EQ(level(kAmp, 0).gain, 0);
+  EXPECT_THAT(plant.restore(backup), IsAcknowledged());
+  EXPECT_EQ(mutes(), "------");
+}
+
+TEST_F(OvertakenRestore, GoesOnIfTheShowIsAsItWasSavedAllTheSame) {
+  EXPECT_THAT(plant.apply(with_mics(kSoft)), IsAcknowledged());
+  EXPECT_THAT(plant.apply(with_mics(kLoud)), IsAcknowledged());
+  plan_again();
+  EXPECT_EQ(told(), "acknowledged: ");
+  EXPECT_EQ(mutes(), "------");
+}
+
 }  // namespace
 }  // namespace corvane::patch_files::test
