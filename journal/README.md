@@ -76,6 +76,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [what-if](what-if.md) | A forecast trusts the routes' counters over the alarms, and says what it cannot see. A zone is one alarm. |
 | [show-control](show-control.md) | A guest ranks below an operator, so new paths are closed. OSC goes through the API. |
 | [restore-in-steps](restore-in-steps.md) | A restore is three ordinary requests that one call runs in turn: mute, apply, patch. It lifts only the mutes that it has tagged. |
+| [restore-steps-tested](restore-steps-tested.md) | An independent test of restores, of a new leader beside a rack that is off, and of what an apply replaces. A restore no longer patches a show that changed after its apply. |
 | [restored-levels](restored-levels.md) | Why a restore keeps an output at the quieter level while it changes its source. |
 
 ## Other people's gear
