@@ -116,7 +116,7 @@ TEST_F(LoudBackup, SoundsTheSavedFileOnNoLaterRouteAndAtNoLaterLevel) {
 TEST_F(LoudBackup, BeginsEachStepOnlyOnceTheOneBeforeIsAcknowledged) {
   const std::uint64_t before = plant.desk().log(0, 100).back().order;
   plant.until_final([&] {
-    const control::Reply reply = go_on(plant.desk(), steps).reply;
+    control::Reply reply = go_on(plant.desk(), steps).reply;
     // The first entry only tells the receivers that the restore begins.
     const std::vector<control::LogEntry> log = plant.desk().log(before + 1, 100);
     for (std::size_t each = 0; each + 1 < log.size(); ++each) EXPECT_EQ(log[each].outcome, Outcome::acknowledged);
