@@ -131,7 +131,7 @@ void Chassis::finish(TrueTime now) {
 
 recording::WordClock::Tick Chassis::tick() {
   const TrueTime now = backplane_.world.fresh_time(witness_.now());
-  return {now, clock_.is_set() ? clock_.reading_at(now) : ShowTime{}};
+  return {now, clock_.is_set() ? clock_.reading_at(now) : ShowTime{}, clock_.renumbering()};
 }
 
 }  // namespace corvane::physics

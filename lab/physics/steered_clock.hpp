@@ -40,6 +40,7 @@ class SteeredClock final : public platform::Clock {
 
   // For the converters, which run on the sample clock. The last three need a clock that is set.
   TrueTime turn() const { return witness_.now(); }
+  Duration renumbering() const { return clocks_.renumbering(); }
   bool is_set() const { return clocks_.samples().has_value(); }
   ShowTime reading_at(TrueTime at) const {
     return clocks_.samples()->show_time(at == turn() ? now_ : oscillator_.read(at));

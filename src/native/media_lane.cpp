@@ -176,10 +176,10 @@ void MediaLane::arrived(Leg leg, const wire::Datagram& datagram, TrueTime at) {
 
 recording::WordClock::Tick MediaLane::tick() {
   sample_clock_.update();
-  const std::optional<Timeline>& count = sample_clock_.get();
+  const auto& [count, renumbering] = sample_clock_.get();
   const TrueTime fresh = machine_now();
   if (is_standby_) witness_.move_to(fresh);  // see evidence::RecordMerger
-  return {fresh, count ? count->show_time(crystal_.read(fresh)) : ShowTime{}};
+  return {fresh, count ? count->show_time(crystal_.read(fresh)) : ShowTime{}, renumbering};
 }
 
 void MediaLane::count_discard(PortId port, platform::Discard why) {

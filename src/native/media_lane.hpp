@@ -53,7 +53,9 @@ class MediaLane final : public platform::MediaThread,
   }
 
   /// What the converters run on.
-  void set_sample_clock(const std::optional<Timeline>& count) { sample_clock_.publish(count); }
+  void set_sample_clock(const std::optional<Timeline>& count, Duration renumbering) {
+    sample_clock_.publish({count, renumbering});
+  }
 
   /// In each of control's turns.
   void mark_progress_if_stopped();
@@ -89,7 +91,7 @@ class MediaLane final : public platform::MediaThread,
   SoundCard* sound_card_;
   HostClock crystal_;
   WakeEvent& control_;
-  Published<std::optional<Timeline>> sample_clock_;
+  Published<std::pair<std::optional<Timeline>, Duration>> sample_clock_;  ///< the count, and its renumbering
   ThreadRecords records_;
   recording::Witness witness_;
   recording::Converters converters_;

@@ -160,7 +160,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
     }
     if (!lanes_.empty()) platform_.media_thread = lanes_.front().get();
     clock_.on_steer = [this](const std::optional<Timeline>& count) {
-      for (const auto& lane : lanes_) lane->set_sample_clock(count);
+      for (const auto& lane : lanes_) lane->set_sample_clock(count, clock_.sample_map().renumbering / 48 * 1ms);
       files_.set_map(clock_.sample_map());
       if (options_.program) options_.program->set_map(clock_.sample_map());
     };

@@ -67,10 +67,8 @@ bool Converters::capture(const media::Stream& sent, media::PacketNumber packet, 
   const StreamId stream = numbers_.of(sent);
   const media::Cadence cadence(sent.format);
   const WordClock::Tick now = clock_.tick();
-  const Duration age = now.reading - cadence.send_time(packet);
-  // A renumbered camera has a head start of under a frame.
-  const Duration youngest = cadence.is_video() ? ShowTime{} - cadence.deadline(0, 0ns) : 0ns;
-  if (age < youngest || age > cadence.deadline(0, kCaptureBuffer) - ShowTime{}) return false;
+  const Duration age = now.reading + cadence.head_start(now.renumbering) - cadence.send_time(packet);
+  if (age < 0ns || age > cadence.deadline(0, kCaptureBuffer) - ShowTime{}) return false;
 
   if (known_ && !content.empty()) {
     known_->render(meant_by(stream), sent.format, packet, cadence.stamp(packet), content);

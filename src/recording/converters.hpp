@@ -15,6 +15,7 @@ class WordClock {
   struct Tick {
     TrueTime at;
     ShowTime reading;
+    Duration renumbering{};
   };
 
   virtual ~WordClock() = default;
