@@ -137,8 +137,8 @@ void sum_up(Reply& reply) {
   reply.reason = some_of(
       reply.receivers, "; ", [&](const Progress& each) { return explains(each) && !has_a_note(each); }, with_name);
   if (reply.reason.empty()) {
-    const std::string late =
-        some_of(reply.receivers, ", ", std::mem_fn(&Progress::late), std::mem_fn(&Progress::receiver));
+    const auto is_only_late = [&](const Progress& each) { return each.late && !has_a_note(each); };
+    const std::string late = some_of(reply.receivers, ", ", is_only_late, std::mem_fn(&Progress::receiver));
     if (!late.empty()) reply.reason = "switched late: " + late;
     if (reply.outcome == Outcome::unprotected) reply.reason = "an emergency patch, which may rest on one network";
   }
