@@ -186,7 +186,7 @@ TEST_F(LongFile, ThatIsWrittenOverIsNeverReadByItsOldHeader) {
   FilePlayer player = FilePlayer::open(path_, 1).value();
   EXPECT_THAT(play(player, 1s), ElementsAre(0x12, 0x34, 0));
   write(SF_FORMAT_WAV | SF_FORMAT_PCM_16);
-  EXPECT_THAT(play(player, 9s), ElementsAre(0x12, 0x34, 0));
+  EXPECT_THAT(play(player, 9s), ElementsAre()) << "nothing says that its unread part is the same";
   write(SF_FORMAT_WAV | SF_FORMAT_PCM_16, 2);
   EXPECT_THAT(play(player, 17s), ElementsAre());
 }
