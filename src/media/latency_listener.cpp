@@ -36,7 +36,7 @@ bool LatencyListener::is_in_doubt(ShowTime stamp) {
   return from != ShowTime::never() && !is_to_come(from, stamp);
 }
 
-void LatencyListener::follow(const LatencyTracker& tracker, Duration in_force, bool has_controller) {
+void LatencyListener::follow(const LatencyTracker& tracker, Duration in_force, bool has_controller, bool is_settled) {
   // This device's own file may be the right one, and then it echoes the neighbours that a controller told.
   const bool follows_file = has_controller && tracker.best().version == LatencyClaim::kFromFile;
   files_latency_.set(follows_file && tracker.is_overruled() ? tracker.own().latency : 0ns);
@@ -49,7 +49,7 @@ void LatencyListener::follow(const LatencyTracker& tracker, Duration in_force, b
   const std::optional<LatencyClaim> plain = latency_in({}, offset, has_controller);
   const bool is_known = plain && samples_in(plain->latency) == samples_in(in_force) && !tracker.is_overruled() &&
                         !tracker.is_in_doubt() && plain == last_taken_;
-  agreed_offset_.set(is_known ? offset : 0);
+  agreed_offset_.set(is_known && is_settled ? offset : 0);
 }
 
 }  // namespace corvane::media

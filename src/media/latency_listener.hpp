@@ -46,8 +46,8 @@ class LatencyListener {
     });
   }
 
-  /// After each change of `tracker`, or of the latency that is `in_force`.
-  void follow(const LatencyTracker& tracker, Duration in_force, bool has_controller);
+  /// After each change of `tracker`, or of the latency that is `in_force`. It `is_settled` once no route has another.
+  void follow(const LatencyTracker& tracker, Duration in_force, bool has_controller, bool is_settled);
 
  private:
   /// What no sender's claim overrules.

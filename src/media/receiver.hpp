@@ -201,6 +201,7 @@ class Receiver {
   LatencyTracker tracker_;
   std::uint64_t changed_in_ = 0;  ///< the version of the last change of latency whose stamp has come
   ShowTime latency_due_;          ///< when follow_latency() is next needed
+  ShowTime old_latency_until_;    ///< the last deadline of the routes that the last change of latency ended
   bool is_disputed_ = false;
 
   IntakeRules rules_;

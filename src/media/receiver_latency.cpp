@@ -69,12 +69,15 @@ void Receiver::follow_latency(ShowTime horizon) {
     latency_due_ = due - ahead;
     if (claim.before && patch_stamp() < sample_at(due)) change_latency(*claim.before, {});
   }
-  player_.intake_.latency_listener().follow(tracker_, latency_, rules_.has_controller);
+  // Packets for the routes that a change has ended may still come, and must be compared with those routes' latency.
+  const bool is_settled = *now_ >= old_latency_until_ || old_latency_until_ - *now_ > 2 * kLongestLatency;
+  if (!is_settled) latency_due_ = std::min(latency_due_, old_latency_until_);
+  player_.intake_.latency_listener().follow(tracker_, latency_, rules_.has_controller, is_settled);
 }
 
 void Receiver::change_latency(Duration latency, SampleTime wanted) {
   if (samples_in(latency) == samples_in(latency_)) return;
-  latency_ = latency;
+  old_latency_until_ = std::max(*now_, time_of(wanted)) + std::exchange(latency_, latency);
   for (auto& [id, joined] : joined_) resize_buffers(joined);
   std::vector<Route> routes;
   routes.reserve(routes_.size());

@@ -691,6 +691,15 @@ TEST_F(LatencyEdits, WhereASenderMissedTheChangeTooTheEchoIsMarkedAndCounted) {
   EXPECT_FALSE(run.facts<evidence::Played>("wedge").back().unlocked);
 }
 
+TEST_F(LatencyEdits, SuchAnEchoIsMarkedToItsLastSampleWhenTheChangeIsTakenBack) {
+  const Rehearsal run = play(std::string(kSlower) + R"(
+    { at = "3.9s", for = "7s", do = "cut", link = ["amp.*", "desk.*"], direction = "down", traffic = "control" },
+    { at = "7s", do = "apply-show", file = "same.toml", switched_off = true })");
+  EXPECT_EQ(last_latency(run, "wedge"), 4ms);
+  for (const auto& played : run.facts<evidence::Played>("wedge"))
+    EXPECT_TRUE(played.unlocked || played.fire - played.stamp != media::samples_in(54ms)) << played.samples;
+}
+
 TEST_F(LatencyEdits, ADeviceWhoseSenderMissedTheChangeTooLearnsItFromANeighbourWithNoController) {
   const Rehearsal run = play(std::string(kSlower) + R"(
     { at = "3.9s", for = "2s", do = "cut", link = ["amp.*", "desk.*"], direction = "down", traffic = "control" },
