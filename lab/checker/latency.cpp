@@ -49,9 +49,12 @@ Spans untold(const CheckContext& context, NodeId node) {
   return out_of_touch(context, node) + without_a_version_for(context, node);
 }
 
-/// Whether the version that the box runs gives it no latency of its own, and it may not have been told of a later one.
+/// Whether the version that the box runs gives it no latency of its own, and the crew went on without it to a later
+/// one.
 bool may_have_missed_its_own(const CheckContext& context, NodeId node, TrueTime at) {
-  if (!context.versions.ever_has_own_latency(node)) return false;
+  const auto names_it = [&](const Request* apply) { return apply->accepted <= at && apply->says_is_off(node); };
+  if (!context.versions.ever_has_own_latency(node) || std::ranges::none_of(context.requests.applies(), names_it))
+    return false;
   const auto next = context.runs.at(node).upper_bound(at - kSwitching);
   return next != context.runs.at(node).begin() &&
          !context.versions.at(std::prev(next)->second.show).own_latencies.contains(node) &&

@@ -67,8 +67,18 @@ def test_only_a_rack_that_missed_its_own_latency_may_follow_the_shows(tmp_path, 
 def test_an_apply_that_leaves_a_patch_which_its_store_had_lost_may_not_be_acknowledged(tmp_path):
     away = crew(5, "cut", ', for = "5s", node = "amp", traffic = "control"')
     events = add(3, "click"), away, off(5, 0.1, "control", ', disk = "empty"'), APPLY % (8.5, "other")
-    forged = night(tmp_path, *events, other=SHOW.replace('stream = "mix"', 'stream = "dj"'))
+    show = SHOW.replace("outputs = 2", "outputs = 2, keeper = false")  # or the leader's first apply would wait for it
+    forged = night(tmp_path, *events, show=show, other=show.replace('stream = "mix"', 'stream = "dj"'))
     answer = forged.find("control", "reply")[-1]
     assert answer[4] == "superseded"
     answer[4] = "acknowledged"
     assert_caught(forged, UNASKED)
+
+
+@pytest.mark.parametrize("first", ["4ms", "6ms"], ids=["before the show's changes", "as the show's changes"])
+def test_a_rack_that_is_given_a_latency_of_its_own_must_be_heard(tmp_path, first):
+    own = SHOW.replace('{ name = ["amp", "wedge"],', '{ name = "amp", kind = "amplifier", switch = "core", outputs = 2, latency = "4ms" }, { name = "wedge",')
+    events = crew(3, "cut", ', for = "9s", node = "amp", traffic = "control"'), APPLY % (6, "first"), APPLY % (8, "second")
+    forged = night(tmp_path, *events, first=own.replace("4ms", first, 1), second=own.replace("4ms", "6ms", 1))
+    assert forged.find("conductor", "told")[0][3] == "refused"
+    assert {it[10] - it[9] for it in forged.find("amp", "played")} == {192}

@@ -304,6 +304,8 @@ Verdict check_latency(const ApplyFacts& facts, const ApplyCase& asked) {
     return later[it.uid] && later[it.uid]->latency != it.latency;
   };
   const auto moves = [&](const Plant::Device& it) {
+    // One that misses the version which gives it a latency of its own would follow its senders to the show's.
+    if (!it.latency && own_changes(it)) return true;
     return plant.latency_of(it) != next.latency_of(later[it.uid] ? *later[it.uid] : it);
   };
   if (plant.latency == next.latency && std::ranges::none_of(plant.devices, own_changes)) return {};
