@@ -117,11 +117,15 @@ void PatchJudge::hear(TrueTime at, const control::TableChange& step, std::set<st
   if (contains(blank_, rest)) blank_tables.insert(step.table);
 }
 
-void PatchJudge::hear_sound(TrueTime at, Duration length) {
-  const Span sounded = between(at - length, at);
+void PatchJudge::hear_sound(TrueTime at, const evidence::Played& played) {
+  const Span sounded = between(at - (media::time_of({played.samples}) - ShowTime{}), at);
   rack_.sounded_though_told += told_ & sounded;
-  // A record may be dated a little after its sound.
-  if (Duration(count(blank_ & sounded)) > kGapReport && !std::exchange(has_sounded_blank_, true))
+  // A record may be dated a little after its sound, but a life's first sample is no remnant of an earlier table.
+  const TrueTime fired = at - (clock(at) - media::time_of(played.fire));
+  const bool began_blank =
+      !std::exchange(has_sounded_, true) && !can_stall(context_.report.manifest) && contains(blank_, fired.ns);
+  sounded_[played.output] += Span{played.stamp.n, played.stamp.n + played.samples};
+  if ((began_blank || Duration(count(blank_ & sounded)) > kGapReport) && !std::exchange(has_sounded_blank_, true))
     context_.report[Promise::keep].add({at, context_.name(rack_.node), "played with no table"});
 }
 
@@ -209,8 +213,9 @@ bool PatchJudge::judge_running(const Piece& piece) {
     if (contains(piece.allowed.allowing(spell->feed), spell->feed.outputs())) continue;
     const TrueTime from = std::clamp(spell->started, start_of(piece.time), end_of(piece.time) - 1ns);
     const Span time = between(from, std::clamp(spell->stopped, from + 1ns, end_of(piece.time)));
-    // hear_sound() holds the routes of a blank table to silence, so these are late, and not wrong.
-    if (contains(blank_, spell->started.ns) && contains(prolonged(blank_, kSwitchOver), time)) {
+    // A route of a blank table that has made no sound is late, and not wrong.
+    if (contains(blank_, spell->started.ns) && contains(prolonged(blank_, kSwitchOver), time) &&
+        !intersects(sounded_[spell->feed.first], Span{spell->from, spell->until} & piece.stamps)) {
       if (!std::exchange(was_blank_too_long_, true))
         blame(Promise::play, spell->feed, start_of(time), "was still silent for want of a table", true);
       continue;

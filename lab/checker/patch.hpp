@@ -21,8 +21,8 @@ class PatchJudge {
   void hear(TrueTime at, const control::TableStatus& table);
   void hear(TrueTime at, const control::TableChange& step, std::set<std::uint64_t>& blank_tables);
 
-  /// It has handed over this much sound, up to `at`.
-  void hear_sound(TrueTime at, Duration length);
+  /// It has handed over this run, up to `at`.
+  void hear_sound(TrueTime at, const evidence::Played& played);
 
   /// When the disk had held no table, or one that a keeper may have shown to be old, and no controller had had time to
   /// give it another.
@@ -109,7 +109,9 @@ class PatchJudge {
   std::vector<Wait> waits_;
   Spans blank_;  ///< its table had taken in no version of the show
   Spans unconfirmed_;
-  Spans told_;  ///< see told_of_last_table()
+  Spans told_;                             ///< see told_of_last_table()
+  std::map<std::int64_t, Spans> sounded_;  ///< stamps, by a route's first output
+  bool has_sounded_ = false;
   bool has_sounded_blank_ = false;
   bool was_blank_too_long_ = false;
   Spans joining_;  ///< after each new table

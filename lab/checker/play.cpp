@@ -39,7 +39,7 @@ void PlayJudge::hear_patch(const ReportedStatus& testimony) {
     if (step->cause != control::TableCause::other) table_changed_[testimony.node] = testimony.at;
     with_patch([&](PatchJudge& it) { it.hear(testimony.at, *step, blank_tables_); });
   } else if (const auto* played = testimony.as<evidence::Played>()) {
-    with_patch([&](PatchJudge& it) { it.hear_sound(testimony.at, media::time_of({played->samples}) - ShowTime{}); });
+    with_patch([&](PatchJudge& it) { it.hear_sound(testimony.at, *played); });
   } else if (const auto* stopped = testimony.as<evidence::RouteStopped>()) {
     with_patch([&](PatchJudge& it) { it.stop(testimony.at, stopped->output, stopped->from); });
   } else if (const auto* gap = testimony.as<media::Gap>()) {
