@@ -164,9 +164,12 @@ class Plant {
     judge();
   }
 
-  /// Two clocks are never further apart than their two bounds.
+  /// Two clocks are never further apart than their two bounds, and a lock needs a narrow one.
   void judge() const {
     for (int one = 0; one < kHosts; ++one) {
+      if (hosts[one].status().state == LockState::locked) {
+        ASSERT_LE(hosts[one].status().bound, 500ns) << "host " << one << " at " << seconds(now - TrueTime{});
+      }
       for (int other = 0; other < one; ++other) {
         const Duration first = hosts[one].status().bound;
         const Duration second = hosts[other].status().bound;
@@ -204,11 +207,8 @@ void end(Fault fault, Host& host, Leg leg) {
   if (fault == Fault::slow) card.read_time = {};
 }
 
-class RandomCardFaults : public testing::TestWithParam<int> {};
-
-TEST_P(RandomCardFaults, GiveNoFalseBoundAndEveryNodeLocksWithinTenSecondsOfTheLast) {
-  Plant plant(GetParam());
-  Random random(~GetParam());
+/// Returns just after the last event.
+void play_random_faults(Plant& plant, Random random) {
   std::multimap<Duration, std::function<void()>> events;
   const bool red_stays_faulty = random.chance(0.25);
   for (std::uint64_t left = 1 + random.below(12); left > 0; --left) {
@@ -230,6 +230,27 @@ TEST_P(RandomCardFaults, GiveNoFalseBoundAndEveryNodeLocksWithinTenSecondsOfTheL
     plant.run_for(began + at - plant.now);
     event();
   }
+}
+
+class RandomCardFaults : public testing::TestWithParam<int> {};
+
+TEST_P(RandomCardFaults, GiveNoFalseBoundAndEveryNodeLocksWithinTenSecondsOfTheLastThoughTheHeatGoesOn) {
+  Plant plant(GetParam());
+  play_random_faults(plant, Random(~GetParam()));
+  // A lock in the first seconds may be one that has yet to be lost.
+  plant.run_for(8s);
+  bool has_locked = false;
+  for (int look = 0; look < 20; ++look) {
+    plant.run_for(100ms);
+    has_locked |= plant.is_locked();
+  }
+  EXPECT_TRUE(has_locked);
+  plant.run_for(2s);
+}
+
+TEST_P(RandomCardFaults, AreFollowedByASteadyLockIfTheHeatEndsWithThem) {
+  Plant plant(GetParam());
+  play_random_faults(plant, Random(~GetParam()));
   for (Host& host : plant.hosts) host.end_heat();
   plant.run_for(10s);
   for (int look = 0; look < 20; ++look) {
