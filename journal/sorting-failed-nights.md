@@ -23,7 +23,7 @@ Of the 57 seeds, 17 were `wrong`. One of them, 900006280, had been listed as a p
 | 560008978 | Product | Half of a wait for the table was not reported | All of it is |
 | 553000199 | Checker | A rack beyond a fork was held to the sample of a change of latency | A fork counts as out of touch |
 | 580000377 | Checker | The controller chose that sample by a device on another time, which had died by the sample | Two times count from a second before the apply |
-| 541000218 | Checker | A rack missed the version that gave it a latency of its own, and followed its sender as the manual says | Allowed only while it is out of touch, and runs a version that gives it none |
+| 541000218 | Checker | A rack missed the version that gave it a latency of its own, and followed its sender as the manual says | Allowed only while it is out of touch, and runs a version that gives it none. [The review](test-review-11.md) found the product at fault too, and narrowed this |
 | 541000303 | Checker | The excuse for another show's route was judged from before that route began | It is judged from the route's start |
 | 580000871, 582000143 | Checker | A rack that was removed and added again was owed the old node's scene, after a retry or on an old disk | Only the new node's are owed |
 | 580002796 | Checker | A rack of the first show was added again under a name that no box has | Its box is owed nothing, as for any other added node |
