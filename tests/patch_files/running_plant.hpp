@@ -36,7 +36,7 @@ class RunningPlant {
   show::Show show() { return sound(show::from_document(desk().show()->document)); }
 
   control::Reply ask(control::Action action) {
-    const control::Request request{next_id(), "crew", std::move(action)};
+    const control::Request request{.id = next_id(), .who = "crew", .action = std::move(action), .has_new_id = true};
     return until_final([&] { return desk().submit(request); });
   }
 

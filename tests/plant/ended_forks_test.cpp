@@ -71,7 +71,8 @@ class EndedFork : public testing::Test, public RunningPlant {
   }
 
   void leave_pending(std::string id, control::Action action) {
-    EXPECT_EQ(desk().submit({std::move(id), "crew", std::move(action)}).outcome, Outcome::pending);
+    const control::Request request{.id = std::move(id), .action = std::move(action), .ticket = desk().ticket()};
+    EXPECT_EQ(desk().submit(request).outcome, Outcome::pending);
     model.run_for(200ms);
   }
 

@@ -173,7 +173,7 @@ TEST_F(ShowRegister, ARackThatStartsWithAnotherShowsFileStillShowsTheForkOnItsDi
   const Rehearsal run = play(R"({ at = "1s", do = "apply-show", file = "guest.toml" },
     { at = "3s", for = "6s", do = "power-off", node = "wedge", show = "other.toml" },
     { at = "3s", for = "100ms", do = "power-off", node = ["control", "gm", "amp", "desk", "guest"], disk = "empty" },
-    { at = "6s", do = "apply-show", file = "click.toml" })");
+    { at = "6s", do = "apply-show", file = "click.toml", switched_off = true })");
   EXPECT_NE(ends_running(run, "wedge"), ends_running(run, "amp"));
   EXPECT_NE(ends_running(run, "wedge"), 0);
 }

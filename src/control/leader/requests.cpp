@@ -224,9 +224,11 @@ std::string Requests::who_must_be_heard(const Try& asked, const Parts& parts) co
     const bool has_a_part = parts.size() > 1 && parts.contains(uid);
     // The others would take a retry after what has been asked since, and this receiver may have taken it before.
     if (may_be_a_copy || (has_a_part && outcomes_.is_retry(asked.key) &&
-                          (may_have_ended || std::ranges::any_of(mirror.mailbox().entries(), is_this_leaders))))
+                          (may_have_ended || std::ranges::any_of(mirror.mailbox().entries(), is_this_leaders)))) {
+      const std::string advice = show_.advice(asked.now);
       return fmt::format("{} may have taken an earlier try, and has not been heard yet: {}; or, {}",
-                         mirror.device().name, kIfItIsAbsent, if_new);
+                         mirror.device().name, advice.empty() ? kIfItIsAbsent : advice, if_new);
+    }
     if (has_a_part && (mirror.is_in_doubt() || receivers_.may_soon_be_live(mirror, asked.now)) &&
         std::ranges::any_of(parts.at(uid).patch().edits(), is_stopped_by_a_lock))
       return fmt::format(
