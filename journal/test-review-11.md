@@ -14,6 +14,9 @@ A verdict is by reading unless it says what ran. Its own three narrowings and it
 
 One plant had gone stale: a leader's first apply now waits for every keeper, so the apply that should miss a patch saw it. Its racks are no longer keepers, and it asserts what it did.
 
+With the narrowings, 80 nights from 992000000 ran with `--edits --stores --latency --own-latencies --outputs --restores`. One failed, as it does without them.
+In 992000011 the checker wants a mute 358 ms early, at a rack that its evidence shows to be silent until the mute is set. It is probably a false alarm, and is not mended here.
+
 ## Wrong and late nights
 
 Whatever is not marked counts as wrong, and so does every violation of `gaps` or of the evidence. Each mark was read.
