@@ -264,7 +264,7 @@ void LevelJudge::judge(const std::map<NodeId, Rack>& racks, const Rack& rack) {
     for (const auto& [output, own] : settings) outputs.insert(output);
   }
   for (const std::int64_t output : outputs) {
-    judge_output(rack, output, when_routed(context_, rack, output) & with_a_place);
+    judge_output(rack, output, (when_routed(context_, rack, output) & with_a_place) - rack.before_table);
     judge_tones(rack.node, output);
   }
   for (const Request& request : context_.requests.all()) {

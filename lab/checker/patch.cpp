@@ -104,6 +104,7 @@ void PatchJudge::set_latency(Duration latency) {
 
 void PatchJudge::hear(TrueTime at, const control::TableStatus& table) {
   has_table_ = std::min(has_table_, at);
+  if (!contains(blank_, at.ns)) follows_table_ = std::min(follows_table_, at);
   joining_ += between(at, at + kJoining);
   table.confirmed ? unconfirmed_ -= between(at, TrueTime::never()) : unconfirmed_ += between(at, TrueTime::never());
 }
@@ -122,6 +123,7 @@ void PatchJudge::hear_sound(TrueTime at, const evidence::Played& played) {
   rack_.sounded_though_told += told_ & sounded;
   // A record may be dated a little after its sound, but a life's first sample is no remnant of an earlier table.
   const TrueTime fired = at - (clock(at) - media::time_of(played.fire));
+  follows_table_ = std::min({follows_table_, fired, start_of(sounded)});
   const bool began_blank =
       !std::exchange(has_sounded_, true) && !can_stall(context_.report.manifest) && contains(blank_, fired.ns);
   sounded_[played.output] += Span{played.stamp.n, played.stamp.n + played.samples};
@@ -438,6 +440,7 @@ void PatchJudge::complain(const Feed& feed, TrueTime at, std::string_view what, 
 }
 
 void PatchJudge::close() {
+  rack_.before_table += between({}, follows_table_) & context_.history.node(rack_.node).lives[life_];
   judge_waits();
   // A node that is frozen until it loses power has no thaw at which to report.
   const NodeHistory& node = context_.history.node(rack_.node);

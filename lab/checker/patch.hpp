@@ -112,6 +112,7 @@ class PatchJudge {
   Spans told_;                             ///< see told_of_last_table()
   std::map<std::int64_t, Spans> sounded_;  ///< stamps, by a route's first output
   bool has_sounded_ = false;
+  TrueTime follows_table_ = TrueTime::never();  ///< or first sounds, if that is sooner
   bool has_sounded_blank_ = false;
   bool was_blank_too_long_ = false;
   Spans joining_;  ///< after each new table
