@@ -18,6 +18,12 @@ const Replacements kWedgeIsNoKeeper{
     {R"({ name = ["amp", "wedge"],)", R"({ name = "amp", kind = "amplifier", switch = "stage", outputs = 4 },
   { name = "wedge", keeper = false,)"}};
 
+/// The keepers are then gm, desk and wedge, so a new leader's first apply does not wait for amp.
+const Replacements kAmpIsNoKeeper{
+    {R"({ name = ["amp", "wedge"],)",
+     R"({ name = "amp", keeper = false, kind = "amplifier", switch = "stage", outputs = 4 },
+  { name = "wedge",)"}};
+
 const Replacements kSwappedNames{{R"(name = "mix")", R"(name = "talkback", was = "mix")"},
                                  {R"({ name = "talkback", from)", R"({ name = "mix", was = "talkback", from)"},
                                  {R"(stream = "mix")", R"(stream = "talkback")"}};
@@ -874,7 +880,7 @@ TEST_F(ShowEdits, AnApplyWithNoKeepersIsJudgedByTheAcknowledgedOneThatItsStoreLa
       { at = "2s", do = "add-route", node = "wedge", stream = "click" },
       { at = "3s", for = "6.5s", do = "cut", node = ["gm", "desk", "wedge"], traffic = "control" },
       { at = "3s", for = "100ms", do = "power-off", node = ["control", "amp"], disk = "empty" },
-      { at = "8s", do = "power-off", node = "amp" },
+      { at = "8s", for = "2.5s", do = "power-off", node = "amp" },
       { at = "8.5s", do = "apply-show", file = "fill.toml" })");
     EXPECT_EQ(ends_playing(run, "wedge"), Names{"click"}) << restart;
     EXPECT_EQ(outcomes(run).back(), control::Outcome::refused) << restart;
@@ -1088,6 +1094,7 @@ TEST_F(ShowEdits, ARenameThatSomeNodesMissedStillCountsWhenANewStoreHearsOnlyTho
   write("swapped.toml", kSwappedNames);
   for (const auto& [missed, took] :
        {std::pair(R"("gm", "desk", "wedge")", R"("amp")"), std::pair(R"("desk", "wedge")", R"("gm", "amp")")}) {
+    start_with("first.toml", std::string_view(took) == R"("amp")" ? kAmpIsNoKeeper : Replacements{});
     const Rehearsal run = play(fmt::format(R"(
       {{ at = "1s", for = "6s", do = "cut", node = [{}], traffic = "control" }},
       {{ at = "5s", do = "apply-show", file = "swapped.toml" }},
@@ -1160,9 +1167,10 @@ constexpr std::string_view kOldStoreAndASpare = R"(
 TEST_F(ShowEdits, ASpareThatWaitsDoesNotLetAnOldStoreRemoveAStreamThatItDoesNotKnow) {
   write("click.toml", kClickFirst);
   write("fill.toml", {{"stream = [", R"(stream = [{ name = "fill", from = "desk" }, )"}});
-  const Rehearsal run =
-      play(std::string(kOldStoreAndASpare) + R"({ at = "7s", do = "apply-show", file = "fill.toml" })");
-  EXPECT_EQ(outcomes(run).back(), control::Outcome::refused);
+  const Rehearsal run = play(std::string(kOldStoreAndASpare) + R"({ at = "7s", do = "apply-show", file = "fill.toml" },
+    { at = "10.9s", do = "apply-show", file = "click.toml", switched_off = true })");
+  EXPECT_THAT(outcomes(run), testing::AllOf(testing::SizeIs(24), testing::Contains(control::Outcome::refused).Times(1)))
+      << "it is judged once the crew has said that the keeper amp is off";
   EXPECT_TRUE(played_throughout(run, "wedge"));
 }
 
@@ -1219,8 +1227,9 @@ TEST_F(ShowEdits, AnApplyOnANewPlantThatIsMostlyOffIsAcknowledgedOnceTheCrewSays
 }
 
 TEST_F(ShowEdits, ASpareLetsNoApplyThroughWithoutTheKeepers) {
-  write("click.toml", kClickFirst);
-  write("clock.toml", kRenamedClock);
+  start_with("first.toml", kAmpIsNoKeeper);
+  write("click.toml", {kClickFirst[0], kAmpIsNoKeeper[0]});
+  write("clock.toml", {kRenamedClock[0], kAmpIsNoKeeper[0]});
   const Rehearsal run = play(R"({ at = "1.5s", do = "apply-show", file = "click.toml" },
     { at = "2.5s", for = "7s", do = "cut", node = ["gm", "desk", "wedge"], traffic = "control" },
     { at = "2.6s", for = "100ms", do = "power-off", node = "control", disk = "empty" },
@@ -1240,7 +1249,7 @@ TEST_F(ShowEdits, AfterMostDisksAreLostWithTheStoreAnAcknowledgedApplyLetsNewKey
   const char* const replaced = R"({ at = "2s", for = "100ms", do = "power-off", node = "wedge", spare = "spare" },
     { at = "8s", do = "replace", node = "wedge" },)";
   const char* const dead = R"({ at = "2s", do = "power-off", node = "wedge" },
-    { at = "8s", do = "apply-show", file = "same.toml", remove_routes = true },)";
+    { at = "8s", do = "apply-show", file = "same.toml", remove_routes = true, switched_off = true },)";
   for (const std::string wedge : {replaced, dead}) {
     const Rehearsal run = play(wedge + R"({ at = "9s", do = "change-keys" }, { at = "9s", do = "retire-keys" },
       { at = "2s", for = "100ms", do = "power-off", node = ["control", "gm", "amp"], disk = "empty" },
@@ -2341,8 +2350,8 @@ class RetriedApplies : public ShowEdits {
 TEST_F(RetriedApplies, OneThatAnotherFollowedAtOnceKeepsItsWordThoughThereWasNoShowTimeForAMark) {
   write("clock.toml", kRenamedClock);
   expect_only_acknowledged(R"({ at = "0s", do = "power-off", node = "gm" },
-    { at = "5s", do = "apply-show", file = "clock.toml" },
-    { at = "5s", do = "apply-show", file = "clock.toml" },
+    { at = "5s", do = "apply-show", file = "clock.toml", switched_off = true },
+    { at = "5s", do = "apply-show", file = "clock.toml", switched_off = true },
     { at = "7s", for = "100ms", do = "power-off", node = "control", disk = "empty" })");
 }
 

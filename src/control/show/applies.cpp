@@ -206,12 +206,13 @@ Verdict Applies::check_every_keeper(const ApplyShow& apply, LocalTime now) const
   const std::vector<std::string> unheard = context_.boxes.unheard_keepers();
   for (const proto::Keeper& keeper : context_.shared.running().version().keepers()) {
     if (std::ranges::count(unheard, keeper.name()) == 0 || excuses(keeper)) continue;
+    const auto is_its = [&](const std::string& box) { return std::ranges::count(keeper.boxes(), box) > 0; };
     const auto replaces_it = [&](const Proposal& it) {
       return std::ranges::any_of(it.next.members, [&](const Member& next) {
-        return next.name == keeper.name() && std::ranges::count(next.boxes, apply.needs_box) > 0;
+        return next.name == keeper.name() && !next.removed && std::ranges::none_of(next.boxes, is_its);
       });
     };
-    if (!apply.needs_box.empty() && propose(apply, 1, now).map(replaces_it).value_or(true)) continue;
+    if (propose(apply, 1, now).map(replaces_it).value_or(!apply.needs_box.empty())) continue;
     return must_wait(fmt::format(
         "{0} keeps the show and may have a later version, but this controller has not heard it; switch it on, or "
         "give --switched-off {0}",
