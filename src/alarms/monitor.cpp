@@ -139,6 +139,11 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
   if (scene.grandmaster && scene.grandmaster != last_grandmaster_) {
     changes.emplace_back(Succession{std::exchange(last_grandmaster_, scene.grandmaster), *scene.grandmaster});
   }
+  return judge(grave, assessed_for, now);
+}
+
+/// `grave` is a failing finding, which may not have been raised yet.
+Verdict Monitor::judge(const std::optional<Alarm>& grave, Duration assessed_for, Duration now) {
   const RouteCensus& routes = assessment_.routes;
   const Verdict present = grave || routes.failing > 0 ? Verdict::failing
                           : routes.unprotected > 0    ? Verdict::unprotected

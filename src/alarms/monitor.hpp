@@ -33,6 +33,7 @@ class Monitor {
   std::optional<Duration> broken_for(LinkId link) const;
 
  private:
+  Verdict judge(const std::optional<Alarm>& grave, Duration assessed_for, Duration now);
   Verdict assess(const Survey& survey, const Hearsay& hearsay, Duration now, std::vector<Change>& changes);
   void mark_breaks(std::span<const Break> breaks, Duration now);
   void name_recent_failure(Duration now);
