@@ -190,7 +190,7 @@ def test_a_revert_to_a_stream_that_still_lacks_an_input_leaves_the_backup_playin
     box.await_that(lambda: "The backup plays" in ask("alarm", "list"))
     box.await_that(lambda: read_so_far(hall.folder / "recorder.wav")[-1:, 3].any())
     before = len(read_so_far(hall.folder / "recorder.wav"))
-    box.await_that(lambda: "its backup plays on" in ask("route", "revert", "recorder", "--id", "back"))
+    box.await_that(lambda: "its backup plays on" in ask("route", "revert", "recorder"))
     until = len(read_so_far(hall.folder / "recorder.wav")) + 2 * RATE
     box.await_that(lambda: len(read_so_far(hall.folder / "recorder.wav")) > until)
     heard = read_so_far(hall.folder / "recorder.wav")[before:until]

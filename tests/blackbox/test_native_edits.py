@@ -288,7 +288,7 @@ def test_nodes_with_a_show_file_start_though_a_wav_has_gone_and_the_sender_plays
     plant = EditedPlant(hall, MUSIC, '{ stream = "music", to = "amp" }')
     plant.start_controller()
     box = plant.start_device("box")
-    box.await_that(lambda: plant.ask("route", "add", "music", "box", "--id", "once").returncode == 0)
+    box.await_that(lambda: plant.ask("route", "add", "music", "box").returncode == 0)
     box.interrupt()
     gone = (hall.folder / "music.wav").rename(hall.folder / "gone.wav")
 
@@ -341,6 +341,7 @@ def test_a_controller_on_sqlite_starts_again_after_an_apply_has_added_another_wh
 def test_a_listening_device_starts_again_after_an_apply_has_taken_its_outputs(hall):
     plant = EditedPlant(hall, MUSIC, "")
     plant.start_controller()
+    plant.start_device("box")
     amp = plant.start_device("amp")
     amp.await_line("grandmaster gm")
     bare = as_file(plant.show.read_text().replace("outputs = 8", "outputs = 0"), hall.folder / "bare.toml")

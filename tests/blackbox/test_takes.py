@@ -341,8 +341,10 @@ def test_a_full_disk_ends_the_take_with_an_alarm_and_the_device_plays_on(tmp_pat
 def test_a_take_is_refused_while_no_device_records(tmp_path):
     with open_hall(tmp_path) as hall:
         studio = Studio(hall, records=False)
+        only_playing = studio.machines["rec"].start_node("device", studio.show, "--disk", tmp_path / "rec")
         studio.pace.wait_for(lambda: "no recorder has been heard;" in (it := studio.ask("record", "start")).stdout + it.stderr, 30)
         assert studio.state()["takes"] == []
+        only_playing.interrupt()
         studio.start_recorder()
         assert len(studio.change("record", "start")["takes"]) == 1
 

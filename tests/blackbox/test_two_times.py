@@ -259,7 +259,7 @@ def test_native_nodes_play_on_unbroken_as_their_time_moves_by_an_hour_and_one_co
     def plug_into(bridges):
         hall.ip(*(f"link set dev {name}-{leg} master {bridges}{leg}" for name in ("gm", "spare") for leg in LEGS))
 
-    grandmaster = machines["gm"].start_node("grandmaster", show)
+    grandmaster = machines["gm"].start_node("grandmaster", show, "--disk", hall.folder / "gm")
     machines["control"].start_node("controller", show, "--store", hall.folder / "control.db", "--api", API)
     machines["box"].start_node("device", show)
     amp = machines["amp"].start_node("device", show, "--listen", hall.folder)
@@ -273,7 +273,7 @@ def test_native_nodes_play_on_unbroken_as_their_time_moves_by_an_hour_and_one_co
     hall.ip(*(f"link add name own{leg} up type bridge mcast_snooping 0" for leg in LEGS))
     plug_into("own")
     machines["spare"].start_node("device", show)
-    machines["gm"].start_node("grandmaster", show, "--error-seconds", "3600").await_line("clock locked")
+    machines["gm"].start_node("grandmaster", show, "--disk", hall.folder / "gm", "--error-seconds", "3600").await_line("clock locked")
     plug_into("")
     await_clocks(lambda clock: 7.1e6 < clock["slew_left_s"] < 7.3e6)
 
