@@ -119,11 +119,12 @@ void PatchJudge::hear(TrueTime at, const control::TableChange& step, std::set<st
 }
 
 void PatchJudge::hear_sound(TrueTime at, const evidence::Played& played) {
-  const Span sounded = between(at - (media::time_of({played.samples}) - ShowTime{}), at);
-  rack_.sounded_though_told += told_ & sounded;
-  // A record may be dated a little after its sound, but a life's first sample is no remnant of an earlier table.
+  // A record may be written long after its sound.
   const TrueTime fired = at - (clock(at) - media::time_of(played.fire));
-  follows_table_ = std::min({follows_table_, fired, start_of(sounded)});
+  const Span sounded = between(fired, fired + (media::time_of({played.samples}) - ShowTime{}));
+  rack_.sounded_though_told += told_ & sounded;
+  // A life's first sample is no remnant of an earlier table.
+  follows_table_ = std::min(follows_table_, fired);
   const bool began_blank =
       !std::exchange(has_sounded_, true) && !can_stall(context_.report.manifest) && contains(blank_, fired.ns);
   sounded_[played.output] += Span{played.stamp.n, played.stamp.n + played.samples};
