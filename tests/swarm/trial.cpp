@@ -27,13 +27,14 @@ Result<checker::Report> play(const show::Show& show, const Schedule& schedule, s
   std::vector<std::string> unanswered;
   return show::load_scenario(saved(folder / "scenario.toml", night), show)
       .and_then([&](const show::Scenario& scenario) {
-        return worlds::simulate(scenario.hardware.value_or(show), scenario,
-                                {.out = folder,
-                                 .seed = seed,
-                                 .threads = 1,
-                                 .late_copies_until = draws.copies ? schedule.healed : 0s,
-                                 .box_rounds = {schedule.healed + 5s, schedule.healed + 7s, schedule.healed + 9s}},
-                                &unanswered);
+        return worlds::simulate(
+            scenario.hardware.value_or(show), scenario,
+            {.out = folder,
+             .seed = seed,
+             .threads = 1,
+             .late_copies_until = draws.copies ? schedule.healed : 0s,
+             .box_rounds = {schedule.healed + 5s, schedule.healed + 7s, schedule.healed + 9s, schedule.healed + 11s}},
+            &unanswered);
       })
       .and_then([&](const worlds::RunOutcome&) { return checker::check({folder}); })
       .map([&](checker::Report report) {
