@@ -29,6 +29,21 @@ Of the 57 seeds, 17 were `wrong`. One of them, 900006280, had been listed as a p
 | 580002796 | Checker | A rack of the first show was added again under a name that no box has | Its box is owed nothing, as for any other added node |
 | 581001276 | Checker | A released box was asked to report stamps that would have fired after its release | Its last latency is left out |
 | 900006280 | Checker | A gap's record is held for up to 4 s of running, and a freeze of 13 s was counted as running | Frozen time does not count |
+| 570000086 | Product | A rack whose sender had missed a change of latency marked its echo. When the change was taken back, its last 4 ms at the old latency took the path for packets that agree, and were unmarked. We first blamed the rack that had missed both changes | That path stays closed until the old routes have ended |
+| 570000188 | Checker | A show that was founded during a scene's wait stopped a route, which was taken for the scene's switch | A founding crowds the switch, as an apply does |
+
+## Fresh nights
+
+At least 2,300 `--mixed` nights from 640000000 ran on five builds, while other fixes were landing. The sweeps were stopped by hand, so that count is read from the last failing seed of each.
+
+| Night | Whose | Cause | Now |
+|---|---|---|---|
+| 640000069, and nine more in 600 | Product, by a new fix | A late retry was sent without the settings that later requests had made, and was then acknowledged | It is superseded whole |
+| 640002433 | Product, by a new fix | A restore's mute was acknowledged, though an unmute had lifted it before it took effect | It is superseded, as any mute is |
+| 640002777 | Product | As 570000086 | The same |
+| 640001293, 640002490, 640002586 | Checker | A rack that had left the show was held to the levels that its table then took | It is silent, and owes none |
+| 640002287 | Checker | A mute of an output that does not exist was answered `superseded`, and held to 100 ms | It is treated as a refusal |
+| 640004289, 640005387 | Probably the witness and the checker | See the list of seeds | Open |
 
 ### Waiting for a backlog
 
@@ -38,6 +53,6 @@ Of the 57 seeds, 17 were `wrong`. One of them, 900006280, had been listed as a p
 | Play the first source meanwhile, and fail over later | Two more cuts in every short outage, on a sample that differs between racks |
 | Mark the packets that are sent ahead of a backlog | A change on the wire, which no foreign sender would make |
 
-With the wait, an ordinary failover keeps its sample and is only reported 5 ms later. At a latency under 10 ms there is no time to wait, and nothing changes.
+With the wait, an ordinary failover keeps its sample and is only reported 5 ms later. If the route is ended within those 5 ms, the backup has played a few packets that the first source had brought (night 580002796). At a latency under 10 ms there is no time to wait, and nothing changes.
 
 A wrong guess: the receiver's bench reported a gap for packets that the backup had covered, and we took that for a bug. The bench has no output stage, which is what claims a packet as played.
