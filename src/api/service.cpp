@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "api/embedded.hpp"
+#include "api/request_body.hpp"
 #include "api/transport.hpp"
 #include "show/document.hpp"
 #include "show/revise.hpp"
@@ -45,7 +46,8 @@ void serve_index(Service& service) {
 }
 
 void serve_lead(Service& service) {
-  const auto lead = [&service](const Call& call, std::string_view) {
+  const auto lead = [&service](const Call& call, std::string_view body) {
+    Object(parse_body(body), "the body").finish();
     service.hatch.ask(
         [](control::ControllerApi& desk) {
           const bool has_taken_over = desk.lead();
