@@ -2,7 +2,6 @@
 
 import base64
 import http.client
-import itertools
 import json
 import time
 
@@ -42,15 +41,15 @@ def fill():
               for output in range(device["outputs"])]
     text = json.dumps(routes)
 
-    def saving(request, scene):
-        return "PUT", f"/api/v1/scenes/{scene}?wait_ms=0", f'{{"id": "{request}", "routes": {text}}}'
+    def saving(scene):
+        """With no id, so that it is known to be no repeat, and waits for no rack."""
+        return "PUT", f"/api/v1/scenes/{scene}?wait_ms=0", f'{{"routes": {text}}}'
 
     for number in range(SCENES):
-        ask(*saving(f"act-{number}", f"act-{number}"))
-    for number in itertools.count():
-        if (count := keys()) >= KEYS:
-            return count
-        exchange(8480, *saving(f"again-{number}", "act-1"))
+        ask(*saving(f"act-{number}"))
+    while (count := keys()) < KEYS:
+        exchange(8480, *saving("act-1"))
+    return count
 
 
 if __name__ == "__main__":

@@ -74,6 +74,7 @@ def test_the_openapi_file_describes_every_endpoint_and_each_answers_as_it_says(p
     assert api.send("POST", "/show/reset", unchanged | {"if_version": 12345}).status == 422
     assert api.get("/show/forks")["forks"] == []
     assert api.send("POST", "/show/keep", {}).status == 422
+    assert api.send("POST", "/controller/lead").json["leading"]
     assert api.send("POST", "/transport", {"do": "start-take"}).status == 422, "a rehearsal has no recorder"
     assert api.send("POST", "/boxes/absent/replace", {"node": "thin"}).status == 404
     assert api.send("POST", "/boxes/absent/adopt", {"kind": "console", "switch": "core"}).status == 404
@@ -404,7 +405,8 @@ def test_a_streams_own_sdp_routes_it_and_a_damaged_one_is_refused_with_its_line(
     assert "keys" in [stream["name"] for stream in api.get("/streams")["streams"]]
     sdp = api.send("GET", "/streams/keys/sdp").body.decode()
     damaged = api.send("POST", "/routes", {"edits": [add("guest", "wedge-1") | {"sdp": sdp.replace("L24", "L8")}]})
-    assert damaged.status == 400 and b"line 15 of the SDP" in damaged.body and api.routes() == MAIN
+    line = sdp[:sdp.index("L24")].count("\n") + 1
+    assert damaged.status == 400 and f"line {line} of the SDP" in damaged.json["error"] and api.routes() == MAIN
 
     api.acknowledged(add("guest", "wedge-1") | {"sdp": sdp})
     assert api.routes() == MAIN | {("wedge-1", 1, "keys")}

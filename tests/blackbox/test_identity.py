@@ -159,6 +159,6 @@ def test_an_apply_removes_no_stream_that_an_unheard_receiver_may_play(plant):
     plant.change("route", "add", "click", "amp:1")
     plant.stop("control", "amp")
     plant.start(WITH_CLICK, "control", store="empty.db")
-    plant.change("show", "apply", plant.file(WITH_CLICK))
+    plant.change("show", "apply", plant.file(WITH_CLICK), "--switched-off", "amp")
     done = plant.ask("show", "apply", plant.file(SHOW), "--wait", "3")
     assert done.returncode != 0 and "amp has not been heard" in done.stdout + done.stderr, done.stdout + done.stderr

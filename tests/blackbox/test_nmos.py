@@ -140,7 +140,9 @@ def test_an_overdue_activation_gives_way_only_to_a_later_patch_of_its_own_output
     plant.fault("cut", "node=wedge-*", "traffic=control", "for=6s")
     plant.fault("power-off", "node=control", "for=3500ms")
     eventually(lambda: leads(api))
-    assert api.patch(add("vocal", "wedge-1", 4), add("main", "wedge-2", 1), wait_ms=0).status == 202
+    # One request for both would wait, as either might have a lock that the new leader has not heard of.
+    for edit in add("vocal", "wedge-1", 4), add("main", "wedge-2", 1):
+        assert api.patch(edit, wait_ms=0).status == 202
 
     patched = {("wedge-1", output, "vocal") for output in (1, 2, 4)} | {("wedge-2", 1, "main")}
     eventually(lambda: playing(plant, "wedge-1") | playing(plant, "wedge-2") == patched)
