@@ -193,6 +193,7 @@ LocalTime Device::ask_keepers() {
     latest_.rest();
   } else if (const PerLeg<bool> legs = latest_.take_questions(keeper_->has_played(), now); legs.red || legs.blue) {
     send_notice({0, 0, 0, kAsksKeepers}, show_, platform_.keys.ring(), network_, legs);
+    has_asked_ = true;
   }
   keeper_->set_outdated((!is_confirmed && latest_.is_table_behind(keeper_->table())) ||
                         latest_.is_latency_behind(receiver_.latency_tracker(), show_version_));

@@ -65,6 +65,8 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
 
   void hear_notice(Leg leg, const Notice& notice);
   void hear_keeper(const control::proto::LatestStates& page);
+  /// Whether it has asked the keepers since the last call. It may be one, and no network brings a box its own notice.
+  bool take_question() { return std::exchange(has_asked_, false); }
   /// Or would have, with routes: its wait for a controller is over.
   bool has_played() const { return keeper_ && keeper_->has_played(); }
   bool has_missed_a_command(media::SampleTime last) const { return latest_.has_missed_a_command(last, show_version_); }
@@ -120,6 +122,7 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   std::uint64_t show_version_ = 0;
   LocalTime next_notice_;  ///< of its latency, at the earliest
   bool owes_notice_ = false;
+  bool has_asked_ = false;
   media::LatencyRange own_latencies_;
   bool has_controller_;
   std::optional<bool> was_unlocked_;  ///< when a media thread was last woken for that

@@ -161,11 +161,16 @@ LocalTime ManagedHost::run() {
   if (client_.take_news()) client_.settings() && !client_.stands_by() ? follow(*client_.settings()) : stop();
   const bool is_opening = platform_.converters.is_opening_sources();  // asked first, as a failure ends it
   client_.note_input_trouble(platform_.converters.source_trouble(), is_opening);
-  const LocalTime notices_due = std::min(keep_latest_states(now), place_files(now));
+  LocalTime notices_due = std::min(keep_latest_states(now), place_files(now));
   const std::pair runs = running_ ? std::pair(running_->show.digest, running_->uid) : std::pair(std::uint64_t{}, Uid{});
   if (client_.has_read_disk() && std::exchange(reported_, runs) != runs)
     platform_.reporter.show_running(runs.first, runs.second, client_.box());
   const LocalTime host_due = host_ ? host_->run() : LocalTime::never();
+  if (device_ && device_->take_question() && latest_.keeps(running_->show.uid)) {
+    latest_.hear_question();
+    stirred_ = true;
+    notices_due = now;
+  }
   const LocalTime client_due = client_.run(now);
   return std::min({host_due, client_due, notices_due, disk_.next_poll(now),
                    link_disk_ ? link_disk_->next_poll(now) : LocalTime::never()});

@@ -451,8 +451,6 @@ void copy_card_inputs(const Show& matched, const Positions& streams, Show& next)
   keep_card_inputs(Show(next), next);  // lists none that are in order
 }
 
-/// For a file that no apply would take. Only the devices' uids, the boxes' places, the card inputs and the crew's
-/// labels are carried over, as by an apply.
 /// Gives the show the file's voters, if some of its own cannot decide a lock.
 void reset_voters(const Show& current, const Show& file, Show& next) {
   if (deciding_seats(current) == std::ranges::count_if(current.nodes, &Node::voter)) return;
@@ -465,6 +463,8 @@ void reset_voters(const Show& current, const Show& file, Show& next) {
   next.voters_in_file = file.voters_in_file;
 }
 
+/// For a file that no apply would take. Only the devices' uids, the boxes' places, the card inputs and the crew's
+/// labels are carried over, as by an apply.
 Result<Show> begin_from(const Show& current, const Show& file, std::uint32_t birth) {
   const Positions nodes = match(current.nodes, file.nodes);
   const Positions streams = match(current.streams, file.streams);

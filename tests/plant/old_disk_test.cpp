@@ -7,15 +7,15 @@ namespace {
 
 class ARackThatAsksTheKeepers : public ShowEdits {
  protected:
-  /// A run in which amp's disk lacks the request at 3 s. The seed chooses how old a disk is, and amp saves so often
+  /// A run in which the rack's disk lacks the request at 3 s. The seed chooses how old a disk is, and it saves so often
   /// before then that most will do.
-  Rehearsal on_an_old_disk(std::string_view request, std::string_view events) const {
-    std::string night = fmt::format(R"({{ at = "3s", node = "amp", {} }}, {})", request, events);
+  Rehearsal on_an_old_disk(std::string_view request, std::string_view events, const std::string& rack = "amp") const {
+    std::string night = fmt::format(R"({{ at = "3s", node = "{}", {} }}, {})", rack, request, events);
     for (int scene = 0; scene < 8; ++scene)
       night += fmt::format(R"(, {{ at = "2.{0}s", do = "save-scene", scene = "scene-{0}", changes = 0 }})", scene);
     for (std::uint64_t seed = 1;; ++seed) {
       const Rehearsal run = play(night, {.seed = seed});
-      const auto steps = run.facts<control::TableChange>("amp");
+      const auto steps = run.facts<control::TableChange>(rack);
       const auto loaded =
           std::ranges::find(steps.rbegin(), steps.rend(), control::TableCause::loaded, &control::TableChange::cause);
       const auto is_it = [&](const auto& it) {
@@ -78,6 +78,22 @@ TEST_F(ARackThatAsksTheKeepers, PlaysUnconfirmedUntilTheOnlyKeeperThatKnowsIsUp)
   EXPECT_FALSE(run.facts<control::TableStatus>("amp").back().confirmed);
   EXPECT_LT(sounded(run).value().first, 8s);
   EXPECT_LT(sounded(run).value().second, 11300ms);
+}
+
+TEST_F(ARackThatAsksTheKeepers, IsAnsweredByAKeeperThatIsAskingToo) {
+  // One device asks for all, so each of the two has its turn as the only keeper that knows.
+  for (const auto& [rack, keeper] : {std::pair("amp", "wedge"), std::pair("wedge", "amp")}) {
+    start_with("both.toml", {{R"(to = "amp")", R"(to = ["amp", "wedge"])"}});
+    const Rehearsal run = on_an_old_disk(kMute,
+                                         kNoController + fmt::format(R"(
+      {{ at = "5s", for = "0.3s", do = "power-off", node = "{0}", disk = "older" }},
+      {{ at = "5s", for = "0.3s", do = "power-off", node = "gm", disk = "empty" }},
+      {{ at = "5s", for = "0.3s", do = "power-off", node = "{1}" }},
+      {{ at = "5s", for = "0.6s", do = "cut", node = "{1}" }})",
+                                                                     rack, keeper),
+                                         rack);
+    EXPECT_FALSE(sounded(run, rack)) << rack;
+  }
 }
 
 TEST_F(ARackThatAsksTheKeepers, HasItsMuteBackBeforeItsFirstSampleWhenTheControllerReturns) {
