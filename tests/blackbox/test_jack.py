@@ -646,7 +646,7 @@ class Rack:
         timeout_ms = hall.pace.timeout(2) * 1000
         hall.start("jackd", "-n", f"rack-{name}", "--sync", "--timeout", timeout_ms, "-d", "dummy", "--rate", RATE, "--period", period)
         assert hall.run(*self.on, "jack_wait", "--wait", "--timeout", hall.pace.timeout(20)).returncode == 0
-        self.stopwatch = hall.start(*self.on, Path(CORVANE).with_name("jack_stopwatch"), self.file)
+        hall.start(*self.on, Path(CORVANE).with_name("jack_stopwatch"), self.file)
         self.delays = iter(("latent", "latent-01"))
 
     def join(self, source, frames, sink):
@@ -654,7 +654,12 @@ class Rack:
         self.hall.start(*self.on, "jack_latent_client", frames)
         delay = next(self.delays)
         for ends in ((source, f"{delay}:input"), (f"{delay}:output", sink)):
-            self.stopwatch.await_that(lambda: self.hall.run(*self.on, "jack_connect", *ends).returncode == 0)
+            self.hall.pace.wait_for(lambda: self.hall.run(*self.on, "jack_connect", *ends).returncode == 0, 30, self.describe)
+
+    def describe(self):
+        """The server's ports, and each program's last words."""
+        logs = (f"{log.name}: {log.read_text()[-300:]}" for log in sorted(self.hall.folder.glob("*.log")))
+        return "\n".join((self.hall.run(*self.on, "jack_lsp").stdout, *logs))
 
     def pulses(self, which):
         """When each was "played" into the card's input or "heard" at its output, in samples of the machine's clock."""
