@@ -12,7 +12,6 @@ namespace {
 
 using control::Outcome;
 using control::Patch;
-using control::Setting;
 using control::Verb;
 using testing::ElementsAre;
 using testing::HasSubstr;
