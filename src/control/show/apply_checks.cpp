@@ -175,6 +175,36 @@ Verdict check_clocks(const ApplyFacts& facts, const ApplyCase& asked) {
   return {};
 }
 
+/// A majority of the old voters that missed a reset would go on locking, beside one of the new voters.
+Verdict check_voters(const ApplyFacts& facts, const ApplyCase& asked) {
+  if (apply_of(asked).kind != ApplyShow::Kind::reset) return {};
+  const auto voters_of = [](const CompiledShow& show) {
+    std::map<Uid, std::string> voters;
+    for (const Member& it : show.members)
+      if (!it.removed && it.has_settings() && show.settings_of(it.node).timing.voter) voters[it.uid] = it.name;
+    return voters;
+  };
+  const auto voters = voters_of(facts.show);
+  if (std::ranges::equal(voters, voters_of(asked.next), [](auto& one, auto& two) { return one.first == two.first; }))
+    return {};
+  std::vector<std::string> away;
+  std::size_t unheard = 0;
+  for (const auto& [uid, name] : voters) {
+    if (covers(apply_of(asked).switched_off, name)) continue;
+    const Box* box = facts.boxes.box_of(uid);
+    unheard += !box || box->heard <= asked.first_asked;
+    if (!box || !box->is_in_reach(facts.now)) away.push_back(name);
+  }
+  if (2 * away.size() > voters.size()) {
+    return must_refuse(Refusal::invalid, fmt::format("this file has other voters, and most of the old ones cannot be "
+                                                     "heard, such as {}, so two parts could say locked; restore "
+                                                     "contact, or name what is off with --switched-off",
+                                                     away.front()));
+  }
+  if (2 * unheard > voters.size()) return must_wait("a change of voters waits to hear the old ones; send it again");
+  return {};
+}
+
 Verdict check_consent(const ApplyFacts& /*facts*/, const ApplyCase& asked) {
   const ApplyShow& apply = apply_of(asked);
   if (apply.kind == ApplyShow::Kind::reset) return {};
@@ -363,7 +393,7 @@ tl::unexpected<Reply> must_refuse(Refusal refusal, std::string reason, std::vect
 
 Verdict check_apply(const ApplyFacts& facts, const ApplyCase& asked) {
   for (const auto check :
-       {check_leader, check_foreign_streams, check_settings, check_rehearsal, check_clocks, check_consent,
+       {check_leader, check_foreign_streams, check_settings, check_rehearsal, check_clocks, check_voters, check_consent,
         check_unheard, check_room, check_boxes, check_addresses, check_latency, check_recorders, check_scenes}) {
     if (Verdict verdict = check(facts, asked); !verdict) return verdict;
   }

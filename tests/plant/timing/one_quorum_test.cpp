@@ -510,6 +510,24 @@ TEST(AddedVoters, AreAsGoodAsAnyAfterAReset) {
   EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 18s, 22s));
 }
 
+TEST(AReset, ChangesNoVotersWhileMostOfThemMayBeLockedBeyondASplit) {
+  // The east has most of the keepers, and the west most of the voters.
+  const std::string text = edited(edited(kEastAndWest, "priority1 = 100", "priority1 = 100, keeper = true"),
+                                  R"("amplifier", switch = "east")", R"("amplifier", switch = "east", keeper = true)");
+  const ShowFile other_voters(edited(edited(text, ", voter = true", ""), R"("amplifier", switch = "east")",
+                                     R"("amplifier", switch = "east", voter = true)"));
+  for (const char* at : {"5.1s", "9s"}) {
+    const Rehearsal run(plant(text), fmt::format(R"(
+      duration = "18s"
+      event = [{{ at = "5s", do = "cut", link = "west-*.up" }}, {{ at = "{}", do = "reset-show", file = "{}" }}])",
+                                                 at, other_voters.path()));
+    EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 12s, 18s)) << at;
+    EXPECT_TRUE(never_locked(run, "east-1", 6s, 18s)) << at;
+    const auto told = run.facts<evidence::Told>("");
+    EXPECT_TRUE(!told.empty() && told.back().outcome == control::Outcome::refused) << at;
+  }
+}
+
 TEST(AnApply, AddsNoVoterSoAnIslandOnOlderDisksIsTheOnlyPartThatLocks) {
   const ShowFile with_backup(kEastAndWest);
   const Rehearsal run(plant(kOneGrandmaster), fmt::format(R"(
