@@ -7,6 +7,9 @@
 namespace corvane::timing {
 namespace {
 
+/// linuxptp slews anything less.
+constexpr double kSmallestStepNs = 20'000;
+
 /// What heat and an unknown rate may put between exchanges that agree, and the likely error of a line through them.
 constexpr double kAgreeingNs = 200;
 
@@ -232,12 +235,22 @@ void Link::add(const Exchange& exchange) {
 void Link::add(const TimedSync& sync) {
   reputation_.resume();
   if (!estimator_.has_started() || sync.we_received <= estimator_.last().at) return;
+  estimator_.check(sync.we_received, offset_by(sync));
+}
+
+double Link::offset_by(const TimedSync& sync) const {
   const auto inward = static_cast<double>(sync.they_sent.ns - sync.we_received.ns - origin_);
-  estimator_.check(sync.we_received, inward + (classifier_.delay().lately() + calibration_) / 2);
+  return inward + (classifier_.delay().lately() + calibration_) / 2;
+}
+
+bool Link::may_have_stepped(const TimedSync& sync) const {
+  if (!estimator_.has_started()) return false;
+  const double explained = std::abs(classifier_.delay().lately()) / 2 + estimator_.error_at(sync.we_received) +
+                           2 * classifier_.stamp_error();
+  return std::abs(offset_by(sync) - estimator_.fit().offset_at(sync.we_received)) > explained + 2 * kSmallestStepNs;
 }
 
 bool Link::has_stepped(const Exchange& exchange) const {
-  constexpr double kSmallestStepNs = 20'000;  // linuxptp slews anything less
   if (!estimator_.has_started()) return false;
   const LinkSample sample = sample_of(exchange);
   const double explained =

@@ -55,6 +55,9 @@ class Link {
   /// True when the neighbour's time is further from the model than any delay or error could have put it.
   bool has_stepped(const Exchange& exchange) const;
 
+  /// True when the Sync is well beyond what has_stepped() allows. Only an exchange can tell a step from a queue.
+  bool may_have_stepped(const TimedSync& sync) const;
+
   /// Another neighbour altogether.
   void forget_everything(const PortSettings& port, ClockIdentity neighbour);
 
@@ -151,6 +154,7 @@ class Link {
   bool is_at_shortest(LocalTime now) const;
   LinkSample sample_of(const Exchange& exchange) const;
   LocalTime to_local(PeerTime theirs, const Fit& fit) const;
+  double offset_by(const TimedSync& sync) const;
 
   LinkFacts facts_;
   StampQuality their_stamps_;

@@ -49,6 +49,9 @@ constexpr int kQualifyingAnnounces = 3;
 /// A stock follower may ask as seldom as once a second, at random within twice that. This allows for one lost request.
 constexpr Duration kStockRequestTimeout = 4s;
 
+/// A stock master that seems to have stepped is asked at once. This keeps queues from raising the mean rate by much.
+constexpr int kRequestsPerEarlyOne = 32;
+
 PeerTime peer_time(const ptp::Message& message, const Extensions& said) {
   return said.reading ? said.reading->oscillator : PeerTime{message.timestamp.ns};
 }
@@ -294,7 +297,13 @@ News Port::take_stock_sync(LocalTime now) {
   Neighbour& from = *master_.neighbour;
   if (!take_turn(master_.sync_due, kInterval, now)) return {.from = &from};
   if (take_turn(master_.request_due, from.request_interval(), now)) return {.from = &from, .sync = true};
-  from.link().add(*master_.requester.latest_sync());
+  const TimedSync& sync = *master_.requester.latest_sync();
+  if (from.link().may_have_stepped(sync) &&
+      take_turn(master_.early_request_due, kRequestsPerEarlyOne * from.request_interval(), now)) {
+    master_.request_due = now + from.request_interval();
+    return {.from = &from, .sync = true};
+  }
+  from.link().add(sync);
   return {.from = &from, .exchange = true};
 }
 
@@ -317,7 +326,7 @@ News Port::Upstream::finish(const std::optional<Exchange>& exchange) {
 void Port::Upstream::follow(Neighbour* other, LocalTime now) {
   neighbour = other;
   life = other ? other->life() : 0;
-  since = request_due = sync_due = now;
+  since = request_due = early_request_due = sync_due = now;
   address = {};
   requester.reset();
   echo.reset();

@@ -110,7 +110,8 @@ class Port {
     Life life = 0;
     LocalTime since;
     std::optional<Echo> echo;
-    LocalTime request_due;  ///< this and the next are for a stock master
+    LocalTime request_due;  ///< this and the next two are for a stock master
+    LocalTime early_request_due;
     LocalTime sync_due;
 
     void follow(Neighbour* other, LocalTime now = {});

@@ -173,6 +173,34 @@ TEST(AStockMaster, WhoseTimeMovesBetweenRareDelayReqsGivesNoLockAfterTwoSyncs) {
   }
 }
 
+TEST(AStockMaster, ThatStepsFarBetweenRareDelayReqsGivesNoFalseBound) {
+  for (const Duration step : {50us, 1000us, -1000us, 1'000'000us}) {
+    for (int phase = 0; phase < 8; ++phase) {
+      Bench bench(ClockRole::device, ElectionKind::stock);
+      bench.log_request_interval = 0;
+      bench.serve_for(20s + phase * kInterval);
+      bench.their_step = step;
+      for (int pulse = 0; pulse < 24; ++pulse) {
+        bench.serve_for(kInterval);
+        ASSERT_LE(bench.error(), bench.clock.status().bound) << step.count() << " " << phase << " " << pulse;
+      }
+    }
+  }
+}
+
+TEST(AStockMaster, WhoseSyncsOftenQueueGetsHardlyMoreDelayReqsThanItAllows) {
+  Bench bench(ClockRole::device, ElectionKind::stock);
+  bench.log_request_interval = 0;
+  bench.serve_for(20s);
+  bench.requests.clear();
+  for (int pulse = 0; pulse < 8 * 320; ++pulse) {
+    bench.sync_delay = pulse % 5 == 0 ? 200us : 0us;
+    bench.serve_for(kInterval);
+    ASSERT_LE(bench.error(), bench.clock.status().bound);
+  }
+  EXPECT_LE(bench.requests.size(), 330);
+}
+
 TEST(AStockMaster, ThatIsLostLeavesNoNarrowerBoundThanItGave) {
   Bench bench(ClockRole::device, ElectionKind::stock);
   bench.clock.set_stamp_quality(0, {.noise = 10us, .bias = 300us});
