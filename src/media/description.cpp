@@ -183,10 +183,14 @@ bool tells_of(const Stream& foreign, const Stream& own, std::uint32_t plant) {
   return (foreign.uid == own.uid && foreign.sender == plant) || (names_its_source && is_in_format_of(foreign, own));
 }
 
-std::string describe_clash(const Stream& foreign, std::string_view name, std::uint32_t plant) {
+std::string describe_clash(const Stream& foreign, const Stream& own, std::string_view name, std::uint32_t plant) {
   if (is_of_another_plant(foreign, plant))
     return fmt::format(
         "that SDP is another plant's, and its group carries this show's own {}; give one of the shows other `groups`",
+        name);
+  if (foreign.sender != plant && foreign.uid == own.uid)
+    return fmt::format(
+        "that SDP names no plant, so it may be another's, and its group carries this show's own {}; fetch it again",
         name);
   return fmt::format("that group carries the show's own {}, which is not as described; send to another", name);
 }

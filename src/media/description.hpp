@@ -47,7 +47,7 @@ bool would_receive(const PerLeg<Flow>& flows, const Stream& own);
 /// a session counts only with the number of this `plant`, and nothing counts with another's.
 bool tells_of(const Stream& foreign, const Stream& own, std::uint32_t plant);
 
-/// For people: why `foreign`, which has a group of the show's own stream of that `name`, cannot be routed.
-std::string describe_clash(const Stream& foreign, std::string_view name, std::uint32_t plant);
+/// For people: why `foreign`, which has a group of the stream `own` of that `name`, cannot be routed.
+std::string describe_clash(const Stream& foreign, const Stream& own, std::string_view name, std::uint32_t plant);
 
 }  // namespace corvane::media

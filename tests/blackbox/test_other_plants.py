@@ -1,5 +1,7 @@
 """Two plants that began from copies of one show file have the same groups and sessions, and other keys."""
 
+import re
+
 import pytest
 from nmos import NOW, Client
 from patching import add, patchable
@@ -21,7 +23,11 @@ def test_another_plants_sdp_never_plays_our_stream_and_our_own_does(tmp_path):
         refused = api.patch(add("stage-two", "wedge-1", sdp=theirs))
         assert refused.json["outcome"] == "refused" and "another plant's" in refused.json["reason"]
         assert activate(theirs).status == 400
+        saved_earlier = "".join(line for line in ours.splitlines(True) if "x-corvane-plant" not in line)
+        refused = api.patch(add("stage-one", "wedge-1", sdp=re.sub(r"a=source-filter.*\n", "", saved_earlier)))
+        assert refused.json["outcome"] == "refused" and "names no plant" in refused.json["reason"]
         assert not api.routes("wedge-*")
+        api.acknowledged(add("stage-one", "wedge-1", sdp=saved_earlier))
         api.acknowledged(add("stage-one", "wedge-1", sdp=ours))
         assert activate(ours).status == 200
         assert api.routes("wedge-*") == {("wedge-1", 1, "keys"), ("wedge-2", 1, "keys")}

@@ -172,7 +172,7 @@ Checked<const Source*> Intake::stream_of(const Edit& edit, bool restores) const 
     const auto& [name, stream] = own.source;
     if (own.removed || !shares_a_group(*edit.foreign, stream)) continue;
     if (tells_of(*edit.foreign, stream, receivers_.plant_id())) return &own.source;
-    return reject(Refusal::invalid, "{}", describe_clash(*edit.foreign, name, receivers_.plant_id()));
+    return reject(Refusal::invalid, "{}", describe_clash(*edit.foreign, stream, name, receivers_.plant_id()));
   }
   // A backup brings back what the plant had, even two streams of one name.
   if ((named != streams_.end() && !restores) || !is_name(edit.stream)) {
