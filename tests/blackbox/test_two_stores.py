@@ -26,6 +26,8 @@ def test_a_rack_that_hears_the_standby_first_obeys_the_leader_and_then_its_succe
         return done.returncode != 0 and "another controller leads" in done.stderr
 
     laptop.await_that(standby_sends_the_crew_away)
+    # No rack answers it while its namesake leads, so it must not say that it sends the mute.
+    assert "another controller leads" in plant.guest.run(CORVANE, "output", "mute", "amp:1", "--controller", API, "--wait", 0).stderr
 
     plant.amp.interrupt()
     keep_rack_from_leader("on")

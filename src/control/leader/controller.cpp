@@ -340,7 +340,10 @@ bool Controller::lead() {
 }
 
 std::size_t Controller::mute_without_leader(const Request& request, std::optional<ShowVersion> up_to) {
-  return term_ ? 0 : leaderless_mutes_.submit(request, up_to, now_());
+  // The nodes answer only the namesake that leads, so nothing from here could reach them.
+  if (term_ || (leadership().standby == Leadership::Standby::another_store_leads && leaves_nodes_to_namesake()))
+    return 0;
+  return leaderless_mutes_.submit(request, up_to, now_());
 }
 
 std::optional<Reply> Controller::reply(std::string_view id) const {
