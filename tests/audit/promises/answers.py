@@ -125,6 +125,11 @@ class Answers:
         health, before = read["reply"], span(read["sent"] - 2.5, read["got"])
         if health["verdict"] == "failing" and not (health["routes"]["failing"] or health["alarms"]):
             self.truth.breaks("D55", f"at {read['got']:.2f} it is failing, with no failing route and no alarm")
+        started = [max((life.on / S for life in self.truth.run.lives[n] if life.on / S <= read["sent"]), default=0)
+                   for n in self.truth.run.role("controller")]
+        for receiver in RECEIVERS if health["verdict"] == "protected" else ():
+            if not self.truth.running(receiver)[span(min(started), read["got"])].any():
+                return f"at {read['got']:.2f} it is protected, and {receiver} has been off since the controller started"
         for pair, legs in self.cut.items() if health["verdict"] == "protected" else ():
             if any(down[before].all() for down in [*legs, *(~self.truth.running(end) for end in pair)]):
                 return f"at {read['got']:.2f} it is protected, and {pair} has lacked a network or an end for 2.5 s"

@@ -24,8 +24,14 @@ class DayAnswers(Answers):
             self.truth.breaks("D26", f"{named(request)} is refused: {request['last']}")
 
     def judge_supersession(self, request):
-        """A revert is superseded if its first source is missing, and a tone if its time runs out on the way."""
-        if request["kind"] not in ("revert", "tone"):
+        """A revert is superseded if its first source is missing, and a tone if its time runs out on the way.
+
+        After a lost store, so is a retry that a lock stops: its first try may have run.
+        """
+        during = request["asked"], request["answered"]
+        is_stopped = self.truth.store_lost(*during) and any(True in self.registers.values(*each[:2], "locked", *during)
+                                                            for each in request.get("sets", ()) if each[2] != "muted")
+        if request["kind"] not in ("revert", "tone") and not is_stopped:
             super().judge_supersession(request)
 
     def listed(self, path, reply, whole):

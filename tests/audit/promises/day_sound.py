@@ -48,7 +48,7 @@ class Output:
         self.sound, self.truth, self.registers = sound, sound.truth, sound.registers
         self.receiver, self.output, self.heard, self.never = receiver, output, heard, np.zeros(sound.truth.length, bool)
         self.may = {field: self.registers.timeline(*self.key(field)) for field in ("source", "backup", "delay", "muted", "gain_db", "polarity", "latency")}
-        self.stale = sound.without_disk(receiver)
+        self.stale = sound.may_be_stale(receiver)
 
     def key(self, field):
         return self.receiver, self.output * (field != "latency"), field

@@ -66,7 +66,9 @@ class Night:
         try:
             while not self.over:
                 before = time.monotonic()
-                self.now = self.command("status")["running_s"]
+                status = self.command("status")
+                assert "running_s" in status, status
+                self.now = status["running_s"]
                 self.record["ticks"].append((before, time.monotonic(), self.now))
                 time.sleep(0.03)
         finally:

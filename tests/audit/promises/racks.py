@@ -26,6 +26,7 @@ from .venue import API, LEGS, Venue, enter, now, sh
 AMPS, GRANDMASTERS, CONTROLLERS = ["amp-1", "amp-2", "amp-3"], ["gm-1", "gm-2"], ["control", "laptop"]
 BOXES, MARKS = [*GRANDMASTERS, "desk", *AMPS], {"main": 1, "mics": 9, "side": 17, "extra": 25, "other": 33}
 LOADED, CHANNELS, LATENCY = (2, 3), 8, 0.4
+GAINS_DB, SILENT, MIXED = (0, -12), "silent", "mixed"
 
 
 def show_text(streams=("main", "mics", "side"), routes=(), controller="control"):
@@ -50,8 +51,9 @@ class Racks(Venue):
     def __init__(self, seed):
         super().__init__(seed)
         self.keys, self.program, self.lives, self.requests = seed % 2, CORVANE, collections.defaultdict(list), []
-        self.ticket, self.ids, self.broken, self.pool = "none", itertools.count(), [], concurrent.futures.ThreadPoolExecutor(8)
-        self.seed, self.clients, self.unjudged = seed, [], []
+        self.ticket, self.ids, self.broken, self.pool = "none", itertools.count(), [], concurrent.futures.ThreadPoolExecutor(9)
+        self.seed, self.clients, self.unjudged, self.outcomes = seed, [], [], {"acknowledged"}
+        self.etcd, self.options = None, []
         sh("mount -t tmpfs none /run; ip link set lo up")
         for leg in LEGS:
             sh(f"ip link add name {leg} up type bridge mcast_snooping 0")
@@ -78,7 +80,8 @@ class Racks(Venue):
             for each in folder, disks:
                 each.mkdir(parents=True, exist_ok=True)
             role = "controller" if host in CONTROLLERS else "grandmaster" if host in GRANDMASTERS else "device"
-            words = ["--store" if host in CONTROLLERS else "--disk", disks / "disk", "--evidence", folder / "evidence"]
+            words = ["--store", self.etcd.url if self.etcd else disks / "disk", *self.options] if host in CONTROLLERS else ["--disk", disks / "disk"]
+            words += ["--evidence", folder / "evidence"]
             words += ["--listen", folder] * (host in [*AMPS, "spare"]) + ["--show", file] * bool(file)
             words += ["--key", f"{'control' if host in CONTROLLERS else host}.key"] * self.keys
             words += ["--lanes", 2] * (role == "device" and self.seed % 3 == 0 and self.program == CORVANE)
@@ -134,6 +137,13 @@ class Racks(Venue):
         reply = self.command(*command, **how)
         self.expect(promise, str(reply.get("outcome")) in words.split(),
                     f"{' '.join(map(str, command))}: {reply.get('outcome')} {reply.get('reason') or reply.get('error') or ''}")
+
+    def does(self, *commands):
+        """Sets a trial up. Only a command that is not acknowledged is printed."""
+        for command in commands:
+            reply = self.command(*command.split(), wait=40)
+            if reply.get("outcome") != "acknowledged":
+                self.expect("D28", False, f"{command}: {reply}")
 
     def alarms(self, at="control"):
         return {each["cause"]: each["title"] for each in self.http("GET", "/health", at=[at])[1].get("alarms", [])}
@@ -199,13 +209,39 @@ class Racks(Venue):
         for client in self.clients:
             client.result()
 
-    def stretches(self, folder):
-        """Each stretch of one stream on one output, as (output, mark, begin, end)."""
+    def recordings(self, folder):
+        """The sound of one life, with the rows that date it."""
         for path in folder.glob("*.wav"):
             rows = [line.split(",") for line in path.with_suffix(".csv").read_text().splitlines()[1:-1]]
-            if len(rows) < 2:
-                continue
-            rows, sound = np.array(rows, np.int64), read_wav(path)
+            if len(rows) >= 2:
+                yield np.array(rows, np.int64), read_wav(path)
+
+    def heard(self, amp, output, begin=0, end=math.inf):
+        """What an output has played in its present life, as runs of (state, ms, peak in marks).
+
+        A state is (mark, gain in dB), SILENT, or MIXED for a ramp or a switch.
+        """
+        runs = []
+        for rows, sound in self.recordings(self.lives[amp][-1]):
+            first, last = np.interp([begin, end], rows[:, 1] / 1e9, rows[:, 0]).astype(int).clip(0, len(sound))
+            blocks = sound[first:last - (last - first) % 48, output - 1].reshape(-1, 48) << 8 >> 8
+            states = [MIXED if sounds else SILENT for sounds in blocks.any(axis=1)]
+            for gain_db in GAINS_DB:
+                plain = blocks / 10 ** (gain_db / 20)
+                for n in np.flatnonzero(np.abs(plain - plain[:, :1] - np.arange(48)).max(axis=1) <= (8 if gain_db else 0)):
+                    states[n] = int(plain[n, 24] // LOOP), gain_db
+            for state, run in itertools.groupby(zip(states, np.abs(blocks).max(axis=1) / LOOP), key=lambda each: each[0]):
+                peaks = [peak for _, peak in run]
+                runs.append((state, len(peaks), round(max(peaks), 1)))
+        return runs
+
+    def states(self, amp, output, begin=0, end=math.inf):
+        """The same in order, without the ramps."""
+        return [state for state, _ in itertools.groupby(state for state, *_ in self.heard(amp, output, begin, end) if state != MIXED)]
+
+    def stretches(self, folder):
+        """Each stretch of one stream on one output, as (output, mark, begin, end)."""
+        for rows, sound in self.recordings(folder):
             for output in (1, *LOADED) if len(sound) > rows[0, 0] else ():
                 marks = sound[:rows[-1, 0], output - 1] // LOOP
                 for a, b in itertools.pairwise([0, *np.flatnonzero(np.diff(marks)) + 1, len(marks)]):
@@ -218,7 +254,7 @@ class Racks(Venue):
         time.sleep(2)
         words = collections.Counter(word for each in self.requests for word, *_ in each["words"])
         odd = [(each["body"], each["words"][-1:], each["reply"].get("reason")) for each in self.requests
-               if {word for word, *_ in each["words"]} != {"acknowledged"}]
+               if not any({word for word, *_ in each["words"]} == {outcome} for outcome in self.outcomes)]
         self.expect("D27 to D29", not odd, f"{len(self.requests)} requests had {dict(words)}; {len(odd)} did not end so: {odd[:2]}")
         wrong, count = [], 0
         for box, amp in ({amp: amp for amp in AMPS} | (places or {})).items():

@@ -116,6 +116,16 @@ class Registers:
         if any(streams.get(mark) in wanted for each in there if each.request is not request for mark in each.values):
             for write in (each for writes in self.writes.values() for each in writes if each.request is request):
                 write.sure = math.inf
+            self.let_activation_end_the_last(request)
+
+    def let_activation_end_the_last(self, request):
+        """The crew's channels may be fewer than an earlier activation's. The rest of that ends, and no route of the crew's does."""
+        edit = request["edits"][0]
+        for output in range(edit["output"] + 1, edit["output"] + edit["channels"]):
+            before = self.possible(first_name(edit["receiver"]), output, "source", request["asked"], request["answered"])
+            if any(each.request.get("kind") == "activation" and each.request is not request for each in before):
+                for write in (each for each in before if each.request is request):
+                    write.values = write.values | {SILENCE}
 
     def may_be_empty(self, write, t):
         """An apply that removes a guest's stream removes its routes."""

@@ -42,7 +42,7 @@ class Sound:
     def __init__(self, truth, registers):
         self.truth, self.registers, self.places = truth, registers, {}
         self.excuses, self.without_disk = functools.cache(truth.excuses), functools.cache(truth.without_disk)
-        self.apart = functools.cache(truth.apart)
+        self.apart, self.may_be_stale = functools.cache(truth.apart), functools.cache(truth.may_be_stale)
 
     def recordings(self, receiver):
         sound = read_wav(self.truth.folder / f"listen/{receiver}.wav")
@@ -70,7 +70,7 @@ class Sound:
                            for reply in each.request["replies"])]
         last = max(revived or asked, key=lambda each: each.request.get("asked", 0), default=None)
         stale = any(each.earliest <= t and each.latest >= 0 for each in asked)
-        limit = "L21" if stale and self.without_disk(receiver)[self.truth.at(t)] else None
+        limit = "L21" if stale and self.may_be_stale(receiver)[self.truth.at(t)] else None
         promise = ("D5" if not last else "D21" if limit else "D26" if last.request.get("outcome") == "refused" else
                    "D36" if last.latest < t else "D35" if t < last.earliest else "D22")
         self.truth.breaks(promise, f"{where} plays {mark} (last asked in {last}), and at {t:.3f} may play {possible}",
@@ -91,7 +91,7 @@ class Sound:
                                 for latency in self.latencies(t) for each in delays for delay in each.values):
             return True
         truth.breaks("D1", f"{where} lags by {lag:.1f} at {t:.3f}: latency {self.latencies(t)}, delay {delays}",
-                     "L21" if self.without_disk(receiver)[ms] else None)
+                     "L21" if self.may_be_stale(receiver)[ms] else None)
         return False
 
     def judge_silence(self, receiver, output, begin, end):

@@ -1,6 +1,7 @@
-"""Trials of stores, keepers, forks and spares under load. From tests/audit: python3 -m promises.stores [SEED [TRIAL...]]
+"""Trials of stores, keepers, forks, spares, restores and starts under load. From tests/audit: python3 -m promises.stores [SEED [TRIAL...]]
 
-They are on the wall clock, each in namespaces of its own. An odd seed has keys, and every third two lanes. `upgrade` needs CORVANE_EARLIER.
+They are on the wall clock, each in namespaces of its own. An odd seed has keys, and every third two lanes.
+Those whose names begin with `upgrade` need CORVANE_EARLIER.
 """
 import os
 import pathlib
@@ -11,11 +12,13 @@ import sys
 import tempfile
 import time
 
+from outside.etcd import Etcd
 from outside.plant import CORVANE
 
+from . import restores, retries, starts, upgrades
 from .night import EARLIER
 from .racks import AMPS, BOXES, CONTROLLERS, GRANDMASTERS, Racks, show_text, soon
-from .venue import now
+from .venue import enter, now
 
 FIRST = ("main", "mics", "side")
 APPLY = ("show", "apply", "edited.toml", "--id", "edit")
@@ -42,8 +45,10 @@ def edited_file(racks):
     for disk, file in ("old", "other.toml"), ("empty", "edited.toml"), ("empty", "other.toml"):
         racks.stop("amp-3")
         racks.restart("control", disk=disk, file=file)
-        racks.says("D27", "acknowledged", "route", "add", "extra:1-1", "amp-1:6", "--id", f"{disk}-{file}")
+        racks.says("D99", "unavailable", *(named := ("route", "add", "extra:1-1", "amp-1:6", "--id", f"{disk}-{file}")), wait=4)
+        racks.says("D27", "acknowledged", *named[:-2])
         racks.start("amp-3", file=file)
+        racks.says("D27", "acknowledged", *named)
         racks.says("D29", "acknowledged", *APPLY)
         time.sleep(2)
         racks.hears("D39", "amp-2", 4, "side")
@@ -299,13 +304,17 @@ def upgrade(racks):
 
 
 TRIALS = {each.__name__: each for each in (edited_file, stores_in_turn, late_copies, two_stores, keepers_off, fork, spare, blank_start,
-                                           half_a_request, reset, upgrade)}
+                                           half_a_request, reset, upgrade, *restores.TRIALS, *retries.TRIALS, *starts.TRIALS, *upgrades.TRIALS)}
 
 
 def inside(seed, name, folder):
     os.chdir(folder)
     racks = Racks(seed)
-    racks.program = EARLIER if name == "upgrade" else CORVANE
+    racks.program = EARLIER if name.startswith("upgrade") else CORVANE
+    racks.options = ["--nmos", "serve"] * name.startswith("upgrade_")
+    if name.endswith("_on_etcd"):
+        enter("control")
+        racks.etcd = Etcd(pathlib.Path("etcd").resolve())
     write_edits()
     racks.open()
     racks.load()
@@ -318,7 +327,7 @@ def inside(seed, name, folder):
 
 def main(seed="1", *names):
     failed = False
-    for name in names or [each for each in TRIALS if EARLIER or each != "upgrade"]:
+    for name in names or [each for each in TRIALS if EARLIER or not each.startswith("upgrade")]:
         print(name, seed, folder := tempfile.mkdtemp(prefix=f"stores-{name}-{seed}-"), flush=True)
         if subprocess.run(["unshare", "-Urnmpf", "--mount-proc", "--kill-child", sys.executable, "-m", __spec__.name, seed, name, folder]).returncode:
             failed = True

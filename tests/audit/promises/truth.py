@@ -148,6 +148,19 @@ class Truth:
                 lacking[span(episode["begin"], episode["settled"])] = True
         return lacking
 
+    def may_be_stale(self, device):
+        """When a device may play an old disk: no controller answers, and no grandmaster has surely kept the record and been in reach."""
+        def is_away(keeper):
+            legs = [self.leg_down(keeper, device, leg, lambda f: f.touches(CONTROL)) for leg in (0, 1)]
+            return ~self.running(keeper) | legs[0] & legs[1]
+
+        stale, away = np.zeros(self.length, bool), [is_away(self.run.name(n)) for n in self.run.role("grandmaster")]
+        for episode in (each for each in self.episodes if device in each["lost"]):
+            during = span(episode["begin"] - 1.5, episode["settled"])
+            is_old = any({f"node={device}", "disk=older"} <= set(each["words"]) for each in episode["events"])
+            stale[during] |= episode.get("spare") == device or is_old and all(each[during].any() for each in away)
+        return stale & self.without_disk(device)
+
     def versions(self, begin, end):
         """The versions of the show that may have been in force at some moment in between."""
         oldest = max([0] + [each["version"] for each in self.applies
