@@ -38,7 +38,8 @@ def listings(racks):
         found[path] = [{name: value for name, value in each.items() if name not in PASSING} for each in racks.http("GET", path)[1].get(key, [{}])]
     for receiver, side in ("amp-2:5", "active"), ("amp-2:5", "staged"), ("amp-3:5", "staged"), ("amp-3:6", "staged"):
         reply = racks.http("GET", f"{CONNECTION}/receivers/{nmos_id(racks, 'receivers', receiver)}/{side}")[1]
-        found[f"{side} {receiver}"] = [{key: reply.get(key) for key in ("sender_id", "master_enable", "transport_params", *["activation"] * (side == "staged"))}]
+        keys = "sender_id", "master_enable", "transport_params", *["activation"] * (side == "staged")
+        found[f"{side} {receiver}"] = [{key: reply.get(key) for key in keys}]
     return found
 
 
