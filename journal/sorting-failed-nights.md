@@ -43,6 +43,7 @@ At least 2,300 `--mixed` nights from 640000000 ran on five builds, while other f
 | 640002777 | Product | As 570000086 | The same |
 | 640001293, 640002490, 640002586 | Checker | A rack that had left the show was held to the levels that its table then took | It is silent, and owes none |
 | 640002287 | Checker | A mute of an output that does not exist was answered `superseded`, and held to 100 ms | It is treated as a refusal |
+| 640006400 | Checker | A restore lifted an earlier mute that was still pending, and that was not taken for a cause of `superseded` | It is |
 | 640004289, 640005387 | Probably the witness and the checker | See the list of seeds | Open |
 
 ### Waiting for a backlog

@@ -38,11 +38,18 @@ Spans outputs_of(const Request& request, NodeId receiver, const AllowedRoutes& r
   return outputs;
 }
 
+/// The last step of a restore lifts mutes, and an unmute lifts a restore's.
+bool can_undo(control::Setting later, control::Setting earlier) {
+  using enum control::Setting;
+  return later == earlier ||
+         ((later == mute || later == restore_ends) && (earlier == mute || earlier == restore_mutes));
+}
+
 bool set_the_same(const Request& one, const Request& other, NodeId receiver) {
   if (!one.settings.contains(receiver) || !other.settings.contains(receiver)) return false;
   return std::ranges::any_of(one.settings.at(receiver), [&](const evidence::Adjusted& edit) {
     return std::ranges::any_of(other.settings.at(receiver), [&](const evidence::Adjusted& it) {
-      return it.setting == edit.setting && intersects(checker::outputs_of(it), checker::outputs_of(edit));
+      return can_undo(edit.setting, it.setting) && intersects(checker::outputs_of(it), checker::outputs_of(edit));
     });
   });
 }
