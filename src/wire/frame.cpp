@@ -144,7 +144,9 @@ bool is_plain_udp(Bytes bytes) {
 }
 
 Bytes build_udp_frame(MutableBytes buffer, const Datagram& datagram) {
-  const IpHeader header{datagram.source.address, datagram.destination.address, datagram.dscp, kProtocolUdp, 32};
+  const bool is_link_local = datagram.destination.address.bits >> 8 == Ipv4::of(224, 0, 0, 0).bits >> 8;  // RFC 5771, 4
+  const IpHeader header{datagram.source.address, datagram.destination.address, datagram.dscp, kProtocolUdp,
+                        static_cast<std::uint8_t>(is_link_local ? 1 : 32)};
   const MutableBytes segment = begin_ip_frame(buffer, header, kUdpHeaderSize + datagram.payload.size());
   store_be(&segment[0], datagram.source.port);
   store_be(&segment[2], datagram.destination.port);
