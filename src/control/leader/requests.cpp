@@ -216,8 +216,9 @@ std::string Requests::who_must_be_heard(const Try& asked, const Parts& parts) co
   if (mutes_any(asked.request)) return {};
   const bool may_be_a_copy = !asked.request.is_known_to_be_open();
   const bool may_have_ended = outcomes_.may_have_ended(asked.key);
-  const char* if_new = asked.request.ticket ? "if it is a new request, give it a new id"
-                                            : "if it is a new request, send it with a ticket, or with no id";
+  const char* if_new = asked.request.ticket
+                           ? "if it is a new request, give it a new id, or run its command without --id"
+                           : "if it is a new request, send it with a ticket, or with no id";
   const auto is_this_leaders = [](const auto& it) { return it.second.op.request() != 0 && !it.second.inherited; };
   for (const auto& [uid, mirror] : receivers_.mirrors()) {
     if (!receivers_.may_have_more(mirror)) continue;
