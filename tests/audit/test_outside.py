@@ -88,6 +88,16 @@ def test_the_checker_finds_a_swap_that_did_not_wait_for_its_stream(night):
     assert run.violations["swap"]
 
 
+@pytest.mark.parametrize("disk, confirmed", [("kept", NEVER), ("older", 30_000 * MS)])
+def test_the_checker_lets_a_keeper_silence_only_an_old_disk_that_is_unconfirmed(night, disk, confirmed):
+    run = Run(night[0])
+    for life in run.lives[run.place["stage-array"]]:
+        life.disk = disk
+        life.said["table"].insert(0, (confirmed, 0, 1))
+    judge_patch(run, judge_clocks(run), judge_sound(run), from_the_door(run))
+    assert any("for want of a table" in found for found in run.violations["play"])
+
+
 def test_the_checker_finds_a_door_whose_record_is_not_what_clients_sent(night):
     run = Run(night[0])
     judge_the_door(run, [Request("cue-1", "patch", 0, order=1)])

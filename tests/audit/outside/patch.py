@@ -187,6 +187,8 @@ class Patch:
         run, found = self.run, []
         stints = [s for s in life.stints if 0 <= output - s.output < s.channels]
         for s in stints:
+            if s.last_withheld > stale:  # A keeper may silence only an old disk, and only until a controller is in touch.
+                run.breaks("play", f"{run.name(n)}:{output + 1} is silent for want of a table at {s.last_withheld / S:.4f} s")
             begin, end = life.when(s.begin), min(life.when(s.stopped or s.end), life.seen - run.order_lag)
             for field, value in (("source", (s.stream, s.first_channel + output - s.output)), ("delay", s.delay)):
                 known = any(w.value == value for w in self.writes[n, output, field])

@@ -25,6 +25,7 @@ class Stint:
     stopped: int = 0  # the stamp that it was given. A picture begun before that is shown to its end
     follows: object = None  # the picture of another frame rate that it took over from, without a break
     first_heard: float = NEVER  # the true time of the first stamp that it played
+    last_withheld: float = -NEVER  # of the last that it left out for want of a table. patch.py judges whether it might
 
 
 def starts_of(run, life):
@@ -137,9 +138,12 @@ def judge_stint(run, n, life, stint, blocks, excuses):
         begin, end = max(begin, stint.begin), min(end, stint.end)
         if begin < end:
             heard[packet_at(begin) - first:packet_at(end - 1) + 1 - first] = 1
-    for _, output, stream, begin, count, _ in life.said["gap"]:
+    withheld = np.zeros(len(packets), bool)
+    for _, output, stream, begin, count, cause in life.said["gap"]:
         if (output, stream) == (stint.output, stint.stream):
-            reported[max(begin - first, 0):max(begin + count - first, 0)] += 1
+            gap = slice(max(begin - first, 0), max(begin + count - first, 0))
+            reported[gap] += 1
+            withheld[gap] |= cause == "no-table"
     times = life.when(excuses.stamp_of(stint.stream, packets))
     deadlines, stint.first_heard = times + excuses.flight(stint.stream), times[heard > 0].min(initial=NEVER)
     due = deadlines < life.seen - run.order_lag
@@ -151,6 +155,8 @@ def judge_stint(run, n, life, stint, blocks, excuses):
     run.figures.update(packets_played=int(heard.sum()), gaps_true=int(missed.sum()))
     if missed.any():
         taken, allowed = excuses.judge(stint.stream, n, packets[missed], times[missed], times[0])
+        stint.last_withheld = times[missed][withheld[missed] & ~allowed].max(initial=-NEVER)
+        allowed |= withheld[missed]
         run.figures.update(gaps_allowed=int((allowed & ~taken).sum()), avoidable_gaps=int((~allowed).sum()))
         if not allowed.all():
             owed = times[missed][~allowed] / S
