@@ -34,7 +34,7 @@ Of the 57 seeds, 17 were `wrong`. One of them, 900006280, had been listed as a p
 
 ## Fresh nights
 
-At least 2,300 `--mixed` nights from 640000000 ran on five builds, while other fixes were landing. The sweeps were stopped by hand, so that count is read from the last failing seed of each.
+At least 3,500 `--mixed` nights from 640000000 ran on six builds, and 1,200 plain ones from 641000000, while other fixes were landing. The sweeps were stopped by hand, so that count is read from the last failing seed of each.
 
 | Night | Whose | Cause | Now |
 |---|---|---|---|
@@ -44,6 +44,7 @@ At least 2,300 `--mixed` nights from 640000000 ran on five builds, while other f
 | 640001293, 640002490, 640002586 | Checker | A rack that had left the show was held to the levels that its table then took | It is silent, and owes none |
 | 640002287 | Checker | A mute of an output that does not exist was answered `superseded`, and held to 100 ms | It is treated as a refusal |
 | 640006400 | Checker | A restore lifted an earlier mute that was still pending, and that was not taken for a cause of `superseded` | It is |
+| 640007209 | Not traced | A restore's patch plays at another box than the checker expects | Open |
 | 640004289, 640005387 | Probably the witness and the checker | See the list of seeds | Open |
 
 ### Waiting for a backlog
