@@ -166,6 +166,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [sound-card-delay](sound-card-delay.md) | The latency runs from socket to socket. A late first period was taken for drift, and cost half a minute of alignment. |
 | [foreign-restart](foreign-restart.md) | A receiver follows a restarted sender by its announcement, proved by the packets, or by the packets' age. |
 | [swarm-locks](swarm-locks.md) | The swarm's failures of locks, bounds and elections, traced: links under heavy noise, leases at a handover, flicker, and relays behind transparent switches. |
+| [after-the-eight-causes](after-the-eight-causes.md) | The fresh nights, the older cases and the size, once the guesses were gone |
 | [sorting-failed-nights](sorting-failed-nights.md) | Each failed night is `wrong` or `late`, and what the wrong ones came to |
 
 ## Checks and reviews
