@@ -7,7 +7,7 @@
 #include "evidence/true_time.hpp"
 #include "native/clock_calls.hpp"
 #include "native/system.hpp"
-#include "timing/status.hpp"
+#include "native/time_sources.hpp"
 
 namespace corvane::native {
 
@@ -15,14 +15,14 @@ namespace corvane::native {
 TrueTime machine_now();
 
 /// `error_ppm` lets nodes that share a machine, and so a crystal, disagree as separate ones would.
-class HostClock {
+class HostClock final : public Crystal {
  public:
   explicit HostClock(double error_ppm) : origin_(machine_now()), error_(error_ppm * 1e-6) {}
 
-  LocalTime read(TrueTime at) const {
+  LocalTime read(TrueTime at) const override {
     return LocalTime{} + (at - origin_) + from_seconds(seconds(at - origin_) * error_);
   }
-  TrueTime when(LocalTime reading) const {
+  TrueTime when(LocalTime reading) const override {
     const Duration elapsed = reading - LocalTime{};
     return origin_ + elapsed - from_seconds(seconds(elapsed) * error_ / (1 + error_));
   }

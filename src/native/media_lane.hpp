@@ -27,7 +27,7 @@ class MediaLane final : public platform::MediaThread,
     RingSizer& rings;
     InputFiles& files;
     SoundCard* sound_card;
-    HostClock crystal;
+    const Crystal& crystal;
     WakeEvent& control;
     bool is_tapped;  ///< see recording::Converters
     ProgramPorts* ports = nullptr;
@@ -89,7 +89,7 @@ class MediaLane final : public platform::MediaThread,
   WakeEvent& wake_;  ///< its own, or for the first lane the sound card's
   PerLeg<MediaLeg*> legs_;
   SoundCard* sound_card_;
-  HostClock crystal_;
+  const Crystal& crystal_;
   WakeEvent& control_;
   Published<std::pair<std::optional<Timeline>, Duration>> sample_clock_;  ///< the count, and its renumbering
   ThreadRecords records_;

@@ -13,6 +13,7 @@
 #include "native/node_log.hpp"
 #include "native/own_show.hpp"
 #include "native/peer_exit_probe.hpp"
+#include "native/reference_clock.hpp"
 #include "native/request_recorder.hpp"
 #include "native/software_clock.hpp"
 #include "native/sound_card.hpp"
@@ -83,6 +84,11 @@ Result<std::optional<ReferenceClock>> open_reference(const Options& options) {
   });
 }
 
+const Crystal& choose_crystal(Probe* probe, const HostClock& own) {
+  const Crystal* given = probe ? probe->crystal() : nullptr;
+  return given ? *given : own;
+}
+
 bool uses_rings(const show::Node& node, const Options& options) {
   if (node.outputs == 0 || options.sockets) return false;
   const bool permitted = static_cast<bool>(Descriptor(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0)));
@@ -127,7 +133,8 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
         options_(options),
         records_(0, logbook, options.probe),
         witness_(records_, machine_now()),
-        crystal_(options.error_ppm),
+        host_clock_(options.error_ppm),
+        crystal_(choose_crystal(options.probe, host_clock_)),
         clock_(crystal_, from_seconds(options.error_seconds), witness_),
         numbers_(show),
         rings_(legs),
@@ -186,7 +193,7 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
   }
 
   /// What the kernel refuses in the first turn is an error. Later, the show goes on without it.
-  Result<> live(const ReferenceClock* reference, const std::function<bool()>& stop) {
+  Result<> live(Reference* reference, const std::function<bool()>& stop) {
     clock_.set_reference(reference);
     take_turn();
     if (const std::optional<Error> trouble = take_trouble()) return tl::unexpected(*trouble);
@@ -397,7 +404,8 @@ class NodeRuntime final : platform::Network, recording::DiscardCounter, Turn {
   control::ControllerApi* desk_ = nullptr;
   ThreadRecords records_;
   recording::Witness witness_;
-  HostClock crystal_;
+  HostClock host_clock_;
+  const Crystal& crystal_;
   SoftwareClock clock_;
   evidence::StreamNumbers numbers_;
   RingSizer rings_;
@@ -496,14 +504,17 @@ Result<> run_as(const assembly::Boot& boot, const OwnShow& own, const Options& o
   Result<std::unique_ptr<SoundCard>> sound_card = nullptr;
   if (options.card.has_sound()) sound_card = SoundCard::open(show, node, options.card, own.is_told());
   if (!sound_card) return tl::unexpected(sound_card.error());
-  const Result<std::optional<ReferenceClock>> reference = open_reference(options);
+  Result<std::optional<ReferenceClock>> reference = open_reference(options);
   if (!reference) return fail("--reference: {}", reference.error().message);
   Result<Sinks> sinks = open_sinks(numbered, segment_header(own, numbered), options);
   if (!sinks) return tl::unexpected(sinks.error());
   NodeLog logbook(show, node, 1 + lanes_of(show, show.nodes[node], options), std::move(*sinks));
   return NodeRuntime(boot, loaded, known.get(), legs, options, logbook, office->get(), sound_card->get(),
                      show.nodes[node])
-      .live(*reference ? &**reference : nullptr, stop);
+      .live(*reference      ? &**reference
+            : options.probe ? options.probe->reference()
+                            : nullptr,
+            stop);
 }
 
 /// Rings, a sound card and the listener are sized by the node's settings, so one that has none first runs without them.

@@ -4,6 +4,7 @@
 #include "control/controller_api.hpp"
 #include "evidence/records.hpp"
 #include "native/own_show.hpp"
+#include "native/time_sources.hpp"
 #include "platform/panel.hpp"
 
 namespace corvane::native {
@@ -27,6 +28,12 @@ class Probe {
 
   /// Called before each turn. Presses the buttons that the scenario has asked for.
   virtual void before_turn(platform::Panel& panel) = 0;
+
+  // Each of these is asked for once, and must outlive the node. With null, the node uses the machine's own.
+
+  virtual const Crystal* crystal() { return nullptr; }
+  virtual PortStamps* port_stamps() { return nullptr; }
+  virtual Reference* reference() { return nullptr; }
 };
 
 }  // namespace corvane::native

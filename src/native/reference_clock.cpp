@@ -16,7 +16,7 @@ Result<ReferenceClock> ReferenceClock::open(const std::string& name, ClockCalls&
   return StampClock::of_card(name, calls).map([&](StampClock card) { return ReferenceClock(std::move(card), calls); });
 }
 
-std::optional<ReferenceClock::Reading> ReferenceClock::read() const {
+std::optional<ReferenceClock::Reading> ReferenceClock::read() {
   const std::optional<StampClock::Comparison> now = clock_.read_both();
   if (!now) return std::nullopt;
   if (clock_.is_card()) return Reading{now->machine, {now->reading_ns}, kCardError + now->window / 2};

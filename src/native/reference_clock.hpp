@@ -8,19 +8,13 @@
 namespace corvane::native {
 
 /// It is only ever read.
-class ReferenceClock {
+class ReferenceClock final : public Reference {
  public:
   /// `name` is "system", or the path of a card's clock that keeps TAI.
   static Result<ReferenceClock> open(const std::string& name, ClockCalls& calls = ClockCalls::of_kernel());
 
-  struct Reading {
-    TrueTime at;
-    ShowTime time;
-    Duration error{};
-  };
-
   /// Empty when the card has gone, or while the kernel says that nothing disciplines the system's clock.
-  std::optional<Reading> read() const;
+  std::optional<Reading> read() override;
 
  private:
   ReferenceClock(StampClock clock, ClockCalls& calls) : clock_(std::move(clock)), calls_(&calls) {}

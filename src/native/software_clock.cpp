@@ -34,7 +34,7 @@ void SoftwareClock::steer_samples(const std::optional<Timeline>& count, Duration
 }
 
 std::optional<timing::ReferenceReading> SoftwareClock::read_reference() {
-  const std::optional<ReferenceClock::Reading> reading = reference_ ? reference_->read() : std::nullopt;
+  const std::optional<Reference::Reading> reading = reference_ ? reference_->read() : std::nullopt;
   if (!reading) return std::nullopt;
   return timing::ReferenceReading{crystal_.read(reading->at), reading->time, reading->error};
 }

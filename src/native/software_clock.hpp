@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "native/reference_clock.hpp"
+#include "native/host_clock.hpp"
 #include "native/sample_map.hpp"
 #include "platform/clock.hpp"
 #include "recording/clock_pair.hpp"
@@ -16,7 +16,7 @@ ShowTime machine_calendar();
 
 class SoftwareClock final : public platform::Clock {
  public:
-  SoftwareClock(HostClock crystal, Duration calendar_error, recording::Witness& witness)
+  SoftwareClock(const Crystal& crystal, Duration calendar_error, recording::Witness& witness)
       : crystal_(crystal), calendar_error_(calendar_error), witness_(witness), clocks_(witness) {}
 
   LocalTime now() const override { return crystal_.read(witness_.now()); }
@@ -35,7 +35,7 @@ class SoftwareClock final : public platform::Clock {
   void set_stamp_quality(Leg leg, const timing::StampQuality& quality) { stamps_[leg] = quality; }
 
   std::optional<timing::ReferenceReading> read_reference() override;
-  void set_reference(const ReferenceClock* reference) { reference_ = reference; }
+  void set_reference(Reference* reference) { reference_ = reference; }
 
   void begin_turn();
 
@@ -45,12 +45,12 @@ class SoftwareClock final : public platform::Clock {
   void write_reading();
 
  private:
-  HostClock crystal_;
+  const Crystal& crystal_;
   Duration calendar_error_;
   recording::Witness& witness_;
   recording::ClockPair clocks_;
   PerLeg<timing::StampQuality> stamps_;
-  const ReferenceClock* reference_ = nullptr;
+  Reference* reference_ = nullptr;
   bool is_set_ = false;
   TrueTime reading_due_ = TrueTime::never();
 };

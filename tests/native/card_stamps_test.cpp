@@ -182,7 +182,7 @@ TEST(AReferenceClock, GivesTaiAndIsLostWhileNothingDisciplinesTheSystem) {
   const ReferenceClock::Reading of_card = ReferenceClock::open("/dev/ptp1", card)->read().value();
   EXPECT_LE(abs(Duration{of_card.time.ns - EmulatedCard::kUtc - of_card.at.ns}), of_card.error);
 
-  const ReferenceClock system = ReferenceClock::open("system", card).value();
+  ReferenceClock system = ReferenceClock::open("system", card).value();
   const ReferenceClock::Reading reading = system.read().value();
   EXPECT_LE(abs(Duration{reading.time.ns - EmulatedCard::kUtc - reading.at.ns} - 37s), reading.error);
   card.disciplined = false;
