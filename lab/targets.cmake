@@ -1,5 +1,4 @@
 # The laboratory: one library for each folder of lab/, and build/corvane, which takes every command.
-add_layer(lab/fabric USES nodes)
 add_layer(lab/scenario USES show)
 add_layer(lab/physics USES fabric recording)
 add_layer(lab/worlds USES patch_files physics scenario)

@@ -71,7 +71,7 @@ class Rules:
 
 
 # Control runs on the media thread, and may allocate. Nothing that a media packet sets off may.
-CONTROL = r"src/(control|timing|show)/|src/platform/joins|lab/fabric/(?!switch|host_stack)|lab/scenario/|src/nodes/(status_reporter|route_|announcer|timekeeper|link_store|shared_disk|address_book)|ManagedHost::(follow|on_beacon)"
+CONTROL = r"src/(control|timing|show)/|src/platform/joins|src/fabric/(?!switch|host_stack)|lab/scenario/|src/nodes/(status_reporter|route_|announcer|timekeeper|link_store|shared_disk|address_book)|ManagedHost::(follow|on_beacon)"
 CONTROL += r"|src/media/receiver|Device::(follow_|publish_senders|run_herald)"
 CONTROL += r"|src/nodes/(notice|latest_state_|file_place_check)|ManagedHost::(on_notice|keep_latest_states|tell)"
 MEDIA = r"Player::(on_datagram|run)|MediaEngine::(run|play)|Switch::forward_multicast"
