@@ -43,7 +43,7 @@ bool is_host(Role role) { return role != Role::network_switch && role != Role::w
 
 Result<std::unique_ptr<NativePlant>> NativePlant::prepare(const Parts& parts) {
   const show::Show& show = parts.show;
-  auto shows = rig::SharedMemory::holding(rig::snapshot_of(rig::SharedShows{show, parts.scenario.inventory}));
+  auto shows = SharedMemory::holding(rig::snapshot_of(rig::SharedShows{show, parts.scenario.inventory}));
   if (!shows) return tl::unexpected(shows.error());
   std::unique_ptr<NativePlant> plant(new NativePlant(parts, std::move(*shows)));
   if (const Result<> written = plant->write_show_files(); !written) return tl::unexpected(written.error());

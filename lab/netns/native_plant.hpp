@@ -66,7 +66,7 @@ class NativePlant final : public worlds::Plant {
     std::vector<std::string> ptp4l;  ///< the command of a switch that has a clock
   };
 
-  NativePlant(const Parts& parts, rig::SharedMemory shows) : parts_(parts), shows_(std::move(shows)) {}
+  NativePlant(const Parts& parts, SharedMemory shows) : parts_(parts), shows_(std::move(shows)) {}
 
   Result<> write_show_files() const;
   Result<> start_host(NodeId node, const physics::PowerUp& power_up);
@@ -83,7 +83,7 @@ class NativePlant final : public worlds::Plant {
   std::filesystem::path file_of(NodeId node, std::string_view extension) const;
 
   Parts parts_;
-  rig::SharedMemory shows_;
+  SharedMemory shows_;
   std::deque<Node> nodes_;
   std::vector<std::pair<Duration, Duration>> late_changes_;
   std::vector<std::string> failures_;

@@ -5,8 +5,8 @@
 
 #include "assembly/controller_services.hpp"
 #include "native/node_log.hpp"
+#include "os/shared_memory.hpp"
 #include "rig/ring.hpp"
-#include "rig/shared_memory.hpp"
 
 namespace corvane::netns {
 
@@ -23,11 +23,11 @@ class ProbeChannel {
   };
 
   static Result<ProbeChannel> create(std::size_t evidence_bytes) {
-    return rig::SharedMemory::create(evidence_offset() + native::kMostThreads * rig::Ring::footprint(evidence_bytes))
+    return SharedMemory::create(evidence_offset() + native::kMostThreads * rig::Ring::footprint(evidence_bytes))
         .map(&wrap);
   }
   static Result<ProbeChannel> attach(Descriptor inherited) {
-    return rig::SharedMemory::map(std::move(inherited)).map(&wrap);
+    return SharedMemory::map(std::move(inherited)).map(&wrap);
   }
 
   int descriptor() const { return memory_.descriptor(); }
@@ -44,11 +44,11 @@ class ProbeChannel {
   }
 
  private:
-  explicit ProbeChannel(rig::SharedMemory memory) : memory_(std::move(memory)) {}
-  static ProbeChannel wrap(rig::SharedMemory&& memory) { return ProbeChannel(std::move(memory)); }
+  explicit ProbeChannel(SharedMemory memory) : memory_(std::move(memory)) {}
+  static ProbeChannel wrap(SharedMemory&& memory) { return ProbeChannel(std::move(memory)); }
   static std::size_t evidence_offset() { return sizeof(Header) + rig::Ring::footprint(4096); }
 
-  rig::SharedMemory memory_;
+  SharedMemory memory_;
 };
 
 }  // namespace corvane::netns

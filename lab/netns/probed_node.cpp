@@ -63,7 +63,7 @@ Result<> run_probed_node(Descriptor inherited, const assembly::Boot& boot, nativ
   const Result<ProbeChannel> channel = ProbeChannel::attach(std::move(inherited));
   if (!channel) return tl::unexpected(channel.error());
   const ProbeChannel::Header& header = channel->header();
-  const Result<rig::SharedMemory> snapshot = rig::SharedMemory::map(Descriptor(header.shows));
+  const Result<SharedMemory> snapshot = SharedMemory::map(Descriptor(header.shows));
   if (!snapshot) return tl::unexpected(snapshot.error());
   Result<rig::SharedShows> shows = rig::restore<rig::SharedShows>(snapshot->bytes());
   if (!shows) return tl::unexpected(shows.error());

@@ -3,10 +3,10 @@
 
 #include <vector>
 
+#include "os/shared_memory.hpp"
 #include "physics/frame_pool.hpp"
 #include "rig/cables.hpp"
 #include "rig/frame_store.hpp"
-#include "rig/shared_memory.hpp"
 
 namespace corvane::rig {
 

@@ -3,9 +3,9 @@
 
 #include <vector>
 
+#include "os/shared_memory.hpp"
 #include "rig/cables.hpp"
 #include "rig/ring.hpp"
-#include "rig/shared_memory.hpp"
 
 namespace corvane::rig {
 

@@ -4,11 +4,11 @@
 #include <atomic>
 #include <variant>
 
+#include "os/shared_memory.hpp"
 #include "physics/orders.hpp"
 #include "rig/briefing.hpp"
 #include "rig/rig_clock.hpp"
 #include "rig/ring.hpp"
-#include "rig/shared_memory.hpp"
 
 namespace corvane::rig {
 

@@ -3,9 +3,9 @@
 #include <gtest/gtest.h>
 #include <sys/wait.h>
 
+#include "os/shared_memory.hpp"
 #include "rig/arrivals.hpp"
 #include "rig/ring.hpp"
-#include "rig/shared_memory.hpp"
 
 namespace corvane::rig {
 namespace {

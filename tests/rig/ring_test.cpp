@@ -5,8 +5,8 @@
 
 #include <thread>
 
+#include "os/shared_memory.hpp"
 #include "rig/record_ring.hpp"
-#include "rig/shared_memory.hpp"
 
 namespace corvane::rig {
 namespace {

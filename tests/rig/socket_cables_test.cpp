@@ -3,8 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "os/shared_memory.hpp"
 #include "rig/arrivals.hpp"
-#include "rig/shared_memory.hpp"
 
 namespace corvane::rig {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include "os/shared_memory.hpp"
 #include "rig/listener_rest.hpp"
-#include "rig/shared_memory.hpp"
 #include "rig/wake_chain.hpp"
 
 namespace corvane::rig {

@@ -1,4 +1,4 @@
-// Memory that the launcher shares with a process that it starts. It has no name, so nothing is left behind.
+// Memory that processes share by passing its descriptor. It has no name, so nothing is left behind.
 #pragma once
 
 #include <memory>
@@ -6,13 +6,15 @@
 #include "base/bytes.hpp"
 #include "os/descriptor.hpp"
 
-namespace corvane::rig {
+namespace corvane {
 
 class SharedMemory {
  public:
-  /// All zeros. Pages are not allocated until touch().
+  /// All zeros. Pages are not allocated until they are used. Nobody can change its size.
   static Result<SharedMemory> create(std::size_t size);
   static Result<SharedMemory> holding(Bytes content);
+
+  /// Refuses memory whose size could change, since a read past its end would kill this process.
   static Result<SharedMemory> map(Descriptor file);
 
   /// Takes every page fault now, so that none is taken in real time.
@@ -38,4 +40,4 @@ class SharedMemory {
   Mapping mapping_;
 };
 
-}  // namespace corvane::rig
+}  // namespace corvane

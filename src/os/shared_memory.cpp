@@ -1,15 +1,19 @@
-#include "rig/shared_memory.hpp"
+#include "os/shared_memory.hpp"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 
-namespace corvane::rig {
+namespace corvane {
 
 Result<SharedMemory> SharedMemory::create(std::size_t size) {
-  Descriptor file(memfd_create("corvane", MFD_CLOEXEC));
-  if (!file || ftruncate(file.number(), static_cast<off_t>(size)) != 0) return refused("make shared memory");
+  Descriptor file(memfd_create("corvane", MFD_CLOEXEC | MFD_ALLOW_SEALING));
+  if (!file || ftruncate(file.number(), static_cast<off_t>(size)) != 0 ||
+      fcntl(file.number(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL) != 0) {
+    return refused("make shared memory");
+  }
   return map(std::move(file));
 }
 
@@ -20,6 +24,9 @@ Result<SharedMemory> SharedMemory::holding(Bytes content) {
 }
 
 Result<SharedMemory> SharedMemory::map(Descriptor file) {
+  const int seals = fcntl(file.number(), F_GET_SEALS);
+  if (seals < 0) return refused("find the shared memory");
+  if ((seals & F_SEAL_SHRINK) == 0) return fail("the shared memory is not sealed");
   struct stat status {};
   if (fstat(file.number(), &status) != 0) return refused("find the shared memory");
   const auto size = static_cast<std::size_t>(status.st_size);
@@ -36,4 +43,4 @@ void SharedMemory::touch_for_reading() const { madvise(bytes().data(), bytes().s
 
 void SharedMemory::Unmap::operator()(std::uint8_t* start) const { munmap(start, size); }
 
-}  // namespace corvane::rig
+}  // namespace corvane

@@ -1,0 +1,170 @@
+#include "ports/frame_ring.hpp"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstring>
+
+#include "base/assert.hpp"
+
+namespace corvane::ports {
+namespace {
+
+constexpr int kOffsetBits = std::countr_zero(FrameRing::kBlockBytes);
+constexpr int kIndexBits = std::countr_zero(FrameRing::kMostBlocks);
+
+/// Goes before each frame. One with no length ends its block.
+struct RecordHeader {
+  std::atomic<std::int64_t> time;
+  std::atomic<std::uint32_t> length;
+  std::atomic<std::uint32_t> next_block;
+};
+
+constexpr std::size_t kAlignment = sizeof(RecordHeader);
+constexpr std::size_t kRecordRoom = FrameRing::kBlockBytes - kAlignment;
+
+constexpr std::size_t record_bytes(std::size_t length) {
+  return sizeof(RecordHeader) + (length + kAlignment - 1) / kAlignment * kAlignment;
+}
+
+/// A block always keeps room for the header that ends it.
+constexpr bool fits(std::size_t offset, std::size_t length) {
+  return offset + record_bytes(length) + sizeof(RecordHeader) <= kRecordRoom;
+}
+
+constexpr std::uint64_t serial_of(std::uint64_t position) { return position >> (kOffsetBits + kIndexBits); }
+constexpr std::size_t index_of(std::uint64_t position) { return (position >> kOffsetBits) % FrameRing::kMostBlocks; }
+constexpr std::size_t offset_of(std::uint64_t position) { return position % FrameRing::kBlockBytes; }
+constexpr std::uint64_t start_of(std::uint64_t serial, std::size_t index) {
+  return (serial << kIndexBits | index % FrameRing::kMostBlocks) << kOffsetBits;
+}
+
+}  // namespace
+
+struct FrameRing::Block {
+  /// Changes before the block is written again, so a reader that checks it after copying has a whole frame.
+  std::atomic<std::uint64_t> serial;
+  alignas(kAlignment) std::array<std::uint8_t, kRecordRoom> records;
+
+  RecordHeader& header_at(std::size_t offset) { return *reinterpret_cast<RecordHeader*>(&records[offset]); }
+  std::uint8_t* frame_at(std::size_t offset) { return records.data() + offset + sizeof(RecordHeader); }
+};
+
+FrameRing::FrameRing(MutableBytes memory)
+    : positions_(reinterpret_cast<Positions*>(memory.data())),
+      blocks_(reinterpret_cast<Block*>(memory.data() + sizeof(Positions))),
+      count_(memory.size() / kBlockBytes) {
+  static_assert(sizeof(Block) == kBlockBytes);
+  CORVANE_ASSERT(count_ >= 2 && count_ <= kMostBlocks && memory.size() == footprint(count_));
+}
+
+FrameRing::Block& FrameRing::block_at(Position position) const { return blocks_[index_of(position)]; }
+
+FrameWriter::FrameWriter(const FrameRing& ring) : ring_(ring), in_use_(ring.count_) {
+  in_use_.push_back(0);
+  free_.reserve(ring.count_);
+}
+
+void FrameWriter::write(TrueTime at, Bytes head, Bytes body) {
+  const std::size_t length = head.size() + body.size();
+  CORVANE_ASSERT(length > 0 && length <= wire::kMaxFrameSize);
+  if (!fits(offset_of(position_), length)) open_block();
+  FrameRing::Block& block = ring_.block_at(position_);
+  const std::size_t offset = offset_of(position_);
+  block.header_at(offset).time.store(at.ns, std::memory_order_relaxed);
+  block.header_at(offset).length.store(static_cast<std::uint32_t>(length), std::memory_order_relaxed);
+  std::ranges::copy(body, std::ranges::copy(head, block.frame_at(offset)).out);
+  position_ += record_bytes(length);
+  ring_.positions_->written.store(position_, std::memory_order_release);
+}
+
+void FrameWriter::open_block() {
+  const std::uint64_t serial = serial_of(position_) + 1;
+  const std::uint16_t index = choose_block(serial);
+  RecordHeader& end = ring_.block_at(position_).header_at(offset_of(position_));
+  end.length.store(0, std::memory_order_relaxed);
+  end.next_block.store(index, std::memory_order_relaxed);
+  in_use_.push_back(index);
+  position_ = start_of(serial, index);
+  ring_.block_at(position_).serial.store(serial, std::memory_order_relaxed);
+  std::atomic_thread_fence(std::memory_order_release);
+}
+
+std::uint16_t FrameWriter::choose_block(std::uint64_t serial) {
+  const FrameRing::Position first = ring_.positions_->first_reader.load(std::memory_order_acquire);
+  const FrameRing::Position second = ring_.positions_->second_reader.load(std::memory_order_acquire);
+  const std::uint64_t oldest_wanted = serial_of(second == 0 ? first : std::min(first, second));
+  for (; in_use_.size() > 1 && serial - in_use_.size() < oldest_wanted; in_use_.pop_front())
+    free_.push_back(in_use_.front());
+  if (free_.empty() && in_use_.full()) {
+    ++overwritten_;
+    free_.push_back(in_use_.front());
+    in_use_.pop_front();
+  }
+  if (free_.empty()) return static_cast<std::uint16_t>(in_use_.size());  // the first that has never been used
+  const std::uint16_t index = free_.back();
+  free_.pop_back();
+  return index;
+}
+
+FrameReader::FrameReader(const FrameRing& ring, Place place)
+    : ring_(ring),
+      committed_(place == Place::first ? &ring.positions_->first_reader : &ring.positions_->second_reader) {}
+
+std::optional<TimedFrame> FrameReader::take(wire::FrameBuffer& buffer, TrueTime until) {
+  const std::optional<Found> found = find();
+  if (!found || found->at > until) return std::nullopt;
+  const std::size_t length = found->shared.size();
+  std::memcpy(buffer.data(), found->shared.data(), length);
+  if (!is_intact()) return start_afresh();
+  position_ += record_bytes(length);
+  return TimedFrame{Bytes(buffer).first(length), found->at};
+}
+
+TrueTime FrameReader::next_time() {
+  const std::optional<Found> found = find();
+  return found ? found->at : TrueTime::never();
+}
+
+std::optional<FrameReader::Found> FrameReader::find() {
+  if (position_ >= written_) written_ = ring_.positions_->written.load(std::memory_order_acquire);
+  if (position_ == written_) return std::nullopt;
+  for (;;) {
+    const std::size_t offset = offset_of(position_);
+    if (position_ >= written_ || index_of(position_) >= ring_.count_ || offset % kAlignment != 0 ||
+        offset >= kRecordRoom) {
+      return start_afresh();
+    }
+    FrameRing::Block& block = ring_.block_at(position_);
+    const RecordHeader& header = block.header_at(offset);
+    const TrueTime at{header.time.load(std::memory_order_relaxed)};
+    const std::size_t length = header.length.load(std::memory_order_relaxed);
+    const std::size_t next_block = header.next_block.load(std::memory_order_relaxed);
+    if (!is_intact()) return start_afresh();
+    if (length > 0 && length <= wire::kMaxFrameSize && fits(offset, length))
+      return Found{at, {block.frame_at(offset), length}};
+    if (length > 0 || offset == 0) return start_afresh();  // no block is empty, so this loop runs twice at most
+    position_ = start_of(serial_of(position_) + 1, next_block);
+  }
+}
+
+bool FrameReader::is_intact() const {
+  std::atomic_thread_fence(std::memory_order_acquire);
+  return ring_.block_at(position_).serial.load(std::memory_order_relaxed) == serial_of(position_);
+}
+
+std::nullopt_t FrameReader::start_afresh() {
+  ++overruns_;
+  position_ = written_ = ring_.positions_->written.load(std::memory_order_acquire);
+  return std::nullopt;
+}
+
+void FrameReader::commit() {
+  if (committed_->load(std::memory_order_relaxed) != position_) committed_->store(position_, std::memory_order_release);
+}
+
+void FrameReader::skip_committed() {
+  position_ = std::max(position_, ring_.positions_->first_reader.load(std::memory_order_acquire));
+}
+
+}  // namespace corvane::ports

@@ -1,0 +1,88 @@
+#include "ports/jack.hpp"
+
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "os/local_user.hpp"
+#include "ports/greeting.hpp"
+
+namespace corvane::ports {
+namespace {
+
+constexpr int kBacklog = 4;
+
+std::uint32_t blocks_for(std::uint64_t bits_per_second) {
+  constexpr std::uint64_t kFewest = (1 << 20) / FrameRing::kBlockBytes;
+  const std::uint64_t blocks = bits_per_second / 8 / 10 / FrameRing::kBlockBytes;
+  return static_cast<std::uint32_t>(std::clamp<std::uint64_t>(blocks, kFewest, FrameRing::kMostBlocks));
+}
+
+Result<> remove_if_dead(const std::filesystem::path& path, const SocketPath& name) {
+  struct stat status {};
+  if (lstat(path.c_str(), &status) != 0) return {};
+  if (!S_ISSOCK(status.st_mode)) return fail("{} is in the way: it is not a socket", path.string());
+  if (connect(open_stream_socket().number(), name.get(), sizeof name.address) == 0 || errno != ECONNREFUSED)
+    return fail("another switch is listening on {}", path.string());
+  if (unlink(path.c_str()) != 0) return refused("replace " + path.string());
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Jack>> Jack::open(const std::filesystem::path& path, JackOptions options) {
+  const Result<SocketPath> name = SocketPath::of(path);
+  if (!name) return tl::unexpected(name.error());
+  if (const Result<> removed = remove_if_dead(path, *name); !removed) return tl::unexpected(removed.error());
+  Descriptor listener = open_stream_socket();
+  // Every user may connect, so that one who is not allowed is told why.
+  if (!listener || bind(listener.number(), name->get(), sizeof name->address) != 0 || chmod(path.c_str(), 0666) != 0 ||
+      listen(listener.number(), kBacklog) != 0) {
+    return refused("listen on " + path.string());
+  }
+  return std::unique_ptr<Jack>(new Jack(path, std::move(options), std::move(listener)));
+}
+
+Jack::~Jack() { unlink(path_.c_str()); }
+
+Descriptor Jack::next_plug() const {
+  return Descriptor(accept4(listener_.number(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+}
+
+bool Jack::allows(const Descriptor& plug) const {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  return getsockopt(plug.number(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
+         (os::owns_this_program(peer.uid) || std::ranges::count(options_.users, peer.uid) > 0);
+}
+
+Result<std::shared_ptr<MemoryLink>> Jack::accept(bool enabled) {
+  Descriptor plug = next_plug();
+  if (!plug && (errno == EMFILE || errno == ENFILE)) return refused("take a plug at " + path_.string());
+  if (!plug) return nullptr;
+  const int socket = plug.number();
+  if (!allows(plug)) {
+    send_greeting(socket, {.answer = Answer::user_not_allowed});
+    return nullptr;
+  }
+  const std::uint32_t blocks = blocks_for(options_.bits_per_second);
+  Result<SharedMemory> memory = SharedMemory::create(MemoryLink::footprint(blocks));
+  if (!memory) return tl::unexpected(memory.error());
+  std::array<int, 2> pair{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, pair.data()) != 0)
+    return refused("take a plug at " + path_.string());
+  const Descriptor plugs_bell(pair[1]);
+  auto link = std::make_shared<MemoryLink>(MemoryLink::End::jack, std::move(*memory), blocks, std::move(plug),
+                                           Descriptor(pair[0]));
+  link->set_enabled(enabled);
+  const Greeting greeting{.address = options_.address, .blocks = blocks};
+  return send_greeting(socket, greeting, {link->memory_descriptor(), plugs_bell.number()}) ? link : nullptr;
+}
+
+void Jack::refuse() {
+  if (const Descriptor plug = next_plug())
+    send_greeting(plug.number(), {.answer = allows(plug) ? Answer::taken : Answer::user_not_allowed});
+}
+
+}  // namespace corvane::ports

@@ -1,0 +1,71 @@
+// One end of a link between two processes of one machine: rings of frames each way, two bells, and a carrier.
+#pragma once
+
+#include <memory>
+
+#include "os/shared_memory.hpp"
+#include "ports/bell.hpp"
+#include "ports/frame_ring.hpp"
+
+namespace corvane::ports {
+
+/// It lasts for one connection: see Jack and Plug. A frame's time is by the machine's raw clock, and is its stamp at
+/// both ends, as on a cable of no length. Each ring and each bell may be used by a thread of its own.
+class MemoryLink {
+ public:
+  enum class End : std::uint8_t { jack, plug };
+
+  /// The rings of one direction. Streams (wire::is_stream) go by `media`, and all else by `control`.
+  template <class Side>
+  struct Rings {
+    Side control;
+    Side media;
+    Side standby_media;  ///< what a device's second lane sends. A switch writes nothing here
+  };
+
+  /// Of the shared memory, for rings of this many blocks.
+  static std::size_t footprint(std::size_t blocks);
+
+  /// `memory` has that footprint. The sockets are connected to the other end's.
+  MemoryLink(End end, SharedMemory memory, std::size_t blocks, Descriptor control_socket, Descriptor media_socket);
+
+  Rings<FrameWriter>& out() { return out_; }
+  Rings<FrameReader>& in() { return in_; }
+
+  /// Reads what in().media does, for a device's second lane.
+  FrameReader& second_media_reader() { return second_media_reader_; }
+
+  Bell& control_bell() { return control_bell_; }
+  Bell& media_bell() { return media_bell_; }  ///< for both rings of media
+
+  /// True unless either end has disabled it. A change rings the control bell.
+  bool has_carrier() const;
+  void set_enabled(bool enabled);
+
+  /// Whether the other end has closed, or its process has ended. It makes a system call.
+  bool has_hung_up() const;
+
+  int memory_descriptor() const { return memory_.descriptor(); }
+
+ private:
+  struct Flags;
+
+  Flags& flags_of(End end) const;
+  FrameRing ring(End writer, std::size_t which) const;
+  template <class Side>
+  Rings<Side> rings(End writer) const;
+
+  End own_;
+  End peer_;
+  SharedMemory memory_;
+  std::size_t blocks_;
+  int control_socket_;  ///< which the bell owns
+  Bell control_bell_;
+  Bell media_bell_;
+  bool is_enabled_ = true;
+  Rings<FrameWriter> out_;
+  Rings<FrameReader> in_;
+  FrameReader second_media_reader_;
+};
+
+}  // namespace corvane::ports

@@ -1,0 +1,213 @@
+#include "ports/memory_port.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "os/scheduling.hpp"
+#include "ports/plug.hpp"
+#include "wire/classify.hpp"
+#include "wire/stream_group.hpp"
+
+namespace corvane::ports {
+namespace {
+
+/// Giving back the memory of a long backlog takes milliseconds, which the other ports cannot spare.
+void free_elsewhere(std::shared_ptr<MemoryLink> link) {
+  std::thread([last = std::move(link)]() mutable {
+    os::set_real_time_priority(0);
+    last.reset();
+  }).detach();
+}
+
+/// What the two ends have in common.
+class MemoryPort : public Port {
+ public:
+  explicit MemoryPort(Poller& poller) : poller_(poller) {}
+
+  bool receive(TrueTime now, std::size_t most, Receiver& receiver) final {
+    if (!link_) return false;
+    bool is_more = false;
+    for (FrameReader* reader : readers()) is_more |= !reader->is_empty() && drain(*reader, now, most, receiver);
+    return is_more;
+  }
+
+  void send(Bytes frame, TrueTime at, platform::StampTag /*tag*/) final {
+    if (!has_carrier()) return;
+    const std::optional<wire::Datagram> datagram = wire::peek_udp(frame);
+    const bool is_media = datagram && wire::is_stream(datagram->destination);
+    (is_media ? link_->out().media : link_->out().control).write(at, frame);
+    (is_media ? has_sent_media_ : has_sent_control_) = true;
+  }
+
+  TrueTime flush(TrueTime now) final {
+    if (std::exchange(has_sent_media_, false)) link_->media_bell().ring();
+    if (std::exchange(has_sent_control_, false)) link_->control_bell().ring();
+    if (!has_news_) return TrueTime::never();
+    // However often the peer rings or plugs in, it gets this much of the switch's time and no more.
+    if (now < news_due_) return news_due_;
+    has_news_ = false;
+    news_due_ = now + kBetweenBells;
+    if (link_) hear_bells();
+    attend(now);
+    return has_news_ ? news_due_ : TrueTime::never();
+  }
+
+  TrueTime prepare_to_sleep() final {
+    if (!link_) return TrueTime::never();
+    link_->control_bell().arm();
+    link_->media_bell().arm();
+    TrueTime first = TrueTime::never();
+    for (FrameReader* reader : readers()) first = std::min(first, reader->next_time());
+    return first;
+  }
+
+  bool has_carrier() const final { return link_ && link_->has_carrier(); }
+
+  void set_enabled(bool enabled) final {
+    is_enabled_ = enabled;
+    if (link_) link_->set_enabled(enabled);
+  }
+
+  std::uint64_t losses() const final { return losses_ + losses_on_link(); }
+
+ protected:
+  /// After one of its watches has fired, or when it has asked to be called again.
+  virtual void attend(TrueTime now) = 0;
+
+  std::function<void()> on_news() {
+    return [this] { has_news_ = true; };
+  }
+  void call_again(TrueTime at) {
+    has_news_ = true;
+    news_due_ = at;
+  }
+
+  void take_up(std::shared_ptr<MemoryLink> link) {
+    link_ = std::move(link);
+    link_->set_enabled(is_enabled_);
+    control_watch_.emplace(poller_, link_->control_bell().to_watch().fd, on_news());
+    media_watch_.emplace(poller_, link_->media_bell().to_watch().fd, on_news());
+  }
+
+  void drop_link() {
+    losses_ += losses_on_link();
+    control_watch_.reset();
+    media_watch_.reset();
+    free_elsewhere(std::move(link_));
+  }
+
+  /// Logs each trouble once.
+  void note(const std::string& trouble) {
+    if (trouble != trouble_ && !trouble.empty()) spdlog::warn(trouble);
+    trouble_ = trouble;
+  }
+
+  Poller& poller_;
+  std::shared_ptr<MemoryLink> link_;
+  bool is_enabled_ = true;
+
+ private:
+  static constexpr Duration kBetweenBells = 1ms;
+
+  std::array<FrameReader*, 3> readers() const {
+    return {&link_->in().control, &link_->in().media, &link_->in().standby_media};
+  }
+
+  bool drain(FrameReader& reader, TrueTime now, std::size_t most, Receiver& receiver) {
+    wire::FrameBuffer buffer;
+    const bool is_up = link_->has_carrier();
+    std::size_t taken = 0;
+    for (; taken < most; ++taken) {
+      const std::optional<TimedFrame> frame = reader.take(buffer, now);
+      if (!frame) break;
+      if (frame->at < now - kOldestFrame) {
+        ++losses_;
+      } else if (is_up) {
+        receiver.arrived(frame->bytes, frame->at);
+      }
+    }
+    reader.commit();
+    return taken == most;
+  }
+
+  void hear_bells() {
+    for (auto [watch, bell] :
+         {std::pair(&*control_watch_, &link_->control_bell()), std::pair(&*media_watch_, &link_->media_bell())}) {
+      if (!watch->has_fired()) continue;
+      bell->clear();
+      if (!bell->has_hung_up()) watch->resume();
+    }
+  }
+
+  std::uint64_t losses_on_link() const {
+    if (!link_) return 0;
+    std::uint64_t sum = link_->out().control.overwritten() + link_->out().media.overwritten();
+    for (const FrameReader* reader : readers()) sum += reader->overruns();
+    return sum;
+  }
+
+  bool has_sent_media_ = false;
+  bool has_sent_control_ = false;
+  bool has_news_ = false;
+  TrueTime news_due_;
+  std::uint64_t losses_ = 0;
+  std::optional<Poller::Watch> control_watch_;
+  std::optional<Poller::Watch> media_watch_;
+  std::string trouble_;
+};
+
+class JackPort final : public MemoryPort {
+ public:
+  JackPort(Poller& poller, std::unique_ptr<Jack> jack)
+      : MemoryPort(poller), jack_(std::move(jack)), watch_(poller, jack_->descriptor(), on_news()) {}
+
+ private:
+  void attend(TrueTime now) override {
+    if (link_ && (link_->control_bell().has_hung_up() || (watch_.has_fired() && link_->has_hung_up()))) {
+      drop_link();
+      return call_again(now + Plug::kRetryInterval);
+    }
+    if (!watch_.has_fired()) return;
+    if (link_) {
+      jack_->refuse();
+    } else {
+      Result<std::shared_ptr<MemoryLink>> link = jack_->accept(is_enabled_);
+      note(link ? "" : link.error().message);
+      if (link && *link) take_up(std::move(*link));
+    }
+    watch_.resume();
+  }
+
+  std::unique_ptr<Jack> jack_;
+  Poller::Watch watch_;
+};
+
+class PlugPort final : public MemoryPort {
+ public:
+  PlugPort(Poller& poller, const std::filesystem::path& path) : MemoryPort(poller), plug_(path) { call_again({}); }
+
+ private:
+  void attend(TrueTime now) override {
+    if (link_ && !link_->control_bell().has_hung_up()) return;
+    if (plug_.attend()) plug_.link() ? take_up(plug_.link()) : drop_link();
+    note(plug_.trouble());
+    if (!link_) call_again(now + Plug::kRetryInterval);
+  }
+
+  Plug plug_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Port>> open_jack_port(Poller& poller, const std::filesystem::path& path, JackOptions options) {
+  return Jack::open(path, std::move(options)).map([&](std::unique_ptr<Jack> jack) -> std::unique_ptr<Port> {
+    return std::make_unique<JackPort>(poller, std::move(jack));
+  });
+}
+
+std::unique_ptr<Port> open_plug_port(Poller& poller, const std::filesystem::path& path) {
+  return std::make_unique<PlugPort>(poller, path);
+}
+
+}  // namespace corvane::ports

@@ -1,0 +1,61 @@
+// A switch's port to anything outside its process: a node, another switch, an interface or a trunk.
+#pragma once
+
+#include "base/bytes.hpp"
+#include "evidence/true_time.hpp"
+#include "platform/ports.hpp"
+#include "timing/status.hpp"
+
+namespace corvane::ports {
+
+/// For one thread, and no call waits. Times are by the machine's raw clock. A turn of the switch is receive() on every
+/// port, any number of send()s, and flush() on every port; then a Waiter sleeps.
+class Port {
+ public:
+  class Receiver {
+   public:
+    virtual ~Receiver() = default;
+
+    /// `frame` is a private copy of 1 to wire::kMaxFrameSize bytes, which lasts only for this call. Its content is not
+    /// checked. `at` is its stamp: not after the turn's `now`, and not over kOldestFrame before it.
+    virtual void arrived(Bytes frame, TrueTime at) = 0;
+
+    /// Only from a port that stamps_departures(), for a frame that was sent with a tag.
+    virtual void departed(platform::StampTag tag, TrueTime at) = 0;
+  };
+
+  /// Older frames are dropped, and not given a false stamp.
+  static constexpr Duration kOldestFrame = 2s;
+
+  virtual ~Port() = default;
+
+  /// Hands over what has come by `now`: all timing and control first, up to `most` frames, and then as much media.
+  /// True if it left some.
+  virtual bool receive(TrueTime now, std::size_t most, Receiver& receiver) = 0;
+
+  /// `at` is when the frame's first bit reaches the far end, by the switch's own queue. A port that stamps_departures()
+  /// ignores it. Without carrier the frame is dropped.
+  virtual void send(Bytes frame, TrueTime at, platform::StampTag tag) = 0;
+
+  /// Sends off what it has gathered, and runs its timers. Returns when it next needs a turn for those.
+  virtual TrueTime flush(TrueTime now) = 0;
+
+  /// The switch is about to sleep for long. From now on a frame must make one of the port's descriptors in the Poller
+  /// ready. Returns the time of a frame that is already waiting, or never().
+  virtual TrueTime prepare_to_sleep() = 0;
+
+  /// Cheap enough to ask in every turn.
+  virtual bool has_carrier() const = 0;
+
+  /// A port that is disabled has no carrier, and shows the far end none if it can. It starts enabled.
+  virtual void set_enabled(bool enabled) = 0;
+
+  /// False if the time given to send() is the stamp, exactly.
+  virtual bool stamps_departures() const { return false; }
+  virtual timing::StampQuality stamp_quality() const { return {}; }
+
+  /// How often frames have been lost in the port itself, in either direction.
+  virtual std::uint64_t losses() const = 0;
+};
+
+}  // namespace corvane::ports

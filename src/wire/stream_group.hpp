@@ -1,0 +1,15 @@
+// Tells a stream's group from those of timing, control and announcements.
+#pragma once
+
+#include "wire/ptp.hpp"
+#include "wire/sap.hpp"
+
+namespace corvane::wire {
+
+/// True if what is sent to `group` is for a device's media lanes.
+constexpr bool is_stream(Endpoint group) {
+  return group.address.is_multicast() && group != kSapGroup && group.port != ptp::kEventPort &&
+         group.port != ptp::kGeneralPort && group.port != ptp::kVoteGroup.port && group.port != kControlPort;
+}
+
+}  // namespace corvane::wire
