@@ -34,7 +34,7 @@ void WallSocket::look_for(Plug& plug) {
   if (is_new) plug.port.reset();
   if (index == 0 || plug.port) return;
   // A refusal may pass: a tap is busy until the program that made it has let go.
-  if (Result<RawPort> opened = RawPort::open(plug.interface, index)) {
+  if (Result<RawSocket> opened = RawSocket::attach_to(plug.interface, index)) {
     plug.port = std::move(*opened);
   } else if (is_new) {
     print_log("\ncorvane: {}\n", opened.error().message);
@@ -42,14 +42,15 @@ void WallSocket::look_for(Plug& plug) {
 }
 
 void WallSocket::take_frames(Leg leg) {
-  std::optional<RawPort>& from = plugs_[leg].port;
+  std::optional<RawSocket>& from = plugs_[leg].port;
   for (int taken = 0; from && taken < kMostFramesInATurn; ++taken) {
-    const std::optional<Bytes> frame = from->receive();
-    if (!frame) return;
-    if (frame->size() < wire::kEthernetHeaderSize) {
+    const std::optional<Stamped> stamped = from->receive();
+    if (!stamped) return;
+    const Bytes frame = stamped->datagram.payload;
+    if (frame.size() < wire::kEthernetHeaderSize) {
       reporter_.discarded(port_of(leg), platform::Discard::malformed);
     } else {
-      ports_.send(port_of(leg), *frame, platform::kNoStamp);
+      ports_.send(port_of(leg), frame, platform::kNoStamp);
     }
   }
 }

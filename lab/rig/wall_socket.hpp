@@ -4,9 +4,9 @@
 #include <optional>
 #include <string>
 
+#include "native/raw_socket.hpp"
 #include "platform/platform.hpp"
 #include "platform/ports.hpp"
-#include "rig/raw_port.hpp"
 
 namespace corvane::native {
 
@@ -24,7 +24,7 @@ class WallSocket final : public platform::Node {
   struct Plug {
     std::string interface;
     int index = 0;
-    std::optional<RawPort> port;
+    std::optional<RawSocket> port;
   };
 
   void look_for(Plug& plug);

@@ -15,6 +15,8 @@ T content_of(const cmsghdr* message) {
   return value;
 }
 
+}  // namespace
+
 void read_control(msghdr& header, Stamped& into) {
   for (cmsghdr* each = CMSG_FIRSTHDR(&header); each != nullptr; each = CMSG_NXTHDR(&header, each)) {
     if (each->cmsg_level == SOL_SOCKET && each->cmsg_type == SCM_TIMESTAMPING) {
@@ -27,7 +29,17 @@ void read_control(msghdr& header, Stamped& into) {
   }
 }
 
-}  // namespace
+bool ask_for_stamps(const Descriptor& socket) {
+  const int stamping = SOF_TIMESTAMPING_SOFTWARE | SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_RAW_HARDWARE |
+                       SOF_TIMESTAMPING_RX_HARDWARE | SOF_TIMESTAMPING_OPT_TX_SWHW;
+  return set_option(socket, SOL_SOCKET, SO_TIMESTAMPING, stamping);
+}
+
+void write_stamp_request(char* place, Stamper stamper) {
+  write_control(place, SOL_SOCKET, SO_TIMESTAMPING,
+                (stamper != Stamper::kernel ? SOF_TIMESTAMPING_TX_HARDWARE : 0) |
+                    (stamper != Stamper::card ? SOF_TIMESTAMPING_TX_SOFTWARE : 0));
+}
 
 std::span<const Stamped> Inbox::fill(int socket, std::uint16_t udp_port, int flags) {
   for (std::size_t i = 0; i < kBatch; ++i) {
@@ -52,13 +64,11 @@ Result<UdpSocket> UdpSocket::open(int interface_index, wire::Endpoint local) {
   opened.socket_ = Descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   opened.udp_port_ = local.port;
   const Descriptor& it = opened.socket_;
-  const int stamping = SOF_TIMESTAMPING_SOFTWARE | SOF_TIMESTAMPING_RX_SOFTWARE | SOF_TIMESTAMPING_RAW_HARDWARE |
-                       SOF_TIMESTAMPING_RX_HARDWARE | SOF_TIMESTAMPING_OPT_TX_SWHW;
   // IP_FREEBIND, because an interface that is plugged in again gets its address only later.
   const bool set_up = it && set_option(it, SOL_SOCKET, SO_BINDTOIFINDEX, interface_index) &&
                       set_option(it, SOL_SOCKET, SO_REUSEADDR, 1) && set_option(it, IPPROTO_IP, IP_FREEBIND, 1) &&
-                      set_option(it, SOL_SOCKET, SO_TIMESTAMPING, stamping) &&
-                      set_option(it, IPPROTO_IP, IP_PKTINFO, 1) && set_option(it, IPPROTO_IP, IP_MULTICAST_TTL, 32);
+                      ask_for_stamps(it) && set_option(it, IPPROTO_IP, IP_PKTINFO, 1) &&
+                      set_option(it, IPPROTO_IP, IP_MULTICAST_TTL, 32);
   if (!set_up) return refused("set up a UDP socket");
   enlarge_buffers(it);
 
@@ -72,9 +82,7 @@ Result<UdpSocket> UdpSocket::open(int interface_index, wire::Endpoint local) {
 bool UdpSocket::send(const wire::Datagram& datagram, Stamper stamper) const {
   alignas(cmsghdr) std::array<char, 2 * kControlSpace> control{};
   write_control(control.data(), IPPROTO_IP, IP_TOS, datagram.dscp << 2);
-  write_control(&control[kControlSpace], SOL_SOCKET, SO_TIMESTAMPING,
-                (stamper != Stamper::kernel ? SOF_TIMESTAMPING_TX_HARDWARE : 0) |
-                    (stamper != Stamper::card ? SOF_TIMESTAMPING_TX_SOFTWARE : 0));
+  write_stamp_request(&control[kControlSpace], stamper);
 
   sockaddr_in destination = socket_address(datagram.destination);
   iovec span{const_cast<std::uint8_t*>(datagram.payload.data()), datagram.payload.size()};

@@ -34,6 +34,13 @@ void write_control(char* place, int level, int type, T value) {
   std::memcpy(CMSG_DATA(message), &value, sizeof value);
 }
 
+/// The socket then stamps what arrives, and what leaves with write_stamp_request().
+bool ask_for_stamps(const Descriptor& socket);
+void write_stamp_request(char* place, Stamper stamper);
+
+/// Takes the stamps and the destination's address from what recvmsg() gave.
+void read_control(msghdr& header, Stamped& into);
+
 /// Room for one batch. What it holds lasts until it is next filled.
 class Inbox {
  public:
