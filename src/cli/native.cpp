@@ -270,9 +270,9 @@ NativeAction declare_native(CLI::App& options, assembly::OpenServices open_servi
   world.open_services = std::move(open_services);
   options.add_option(is_whole_box ? "SHOW,--show" : "--show", arguments->show,
                      "The show file. What a controller has stored outranks it");
-  options.add_option(is_whole_box ? "RED,--red" : "--red", world.interfaces.red, "The interface on the red network");
-  options.add_option(is_whole_box ? "BLUE,--blue" : "--blue", world.interfaces.blue,
-                     "The interface on the blue network");
+  options.add_option(is_whole_box ? "RED,--red" : "--red", world.interfaces.red,
+                     "The interface on the red network, or the path of a jack of its switch");
+  options.add_option(is_whole_box ? "BLUE,--blue" : "--blue", world.interfaces.blue, "The same on the blue network");
   if (is_whole_box)
     options.add_option("--state", arguments->state, "A folder for all that it keeps; else SHOW.state/NAME")
         ->type_name("DIR");

@@ -1,20 +1,16 @@
 // A host's network stack: gives a Host its Network, over a red and a blue Ethernet port.
 #pragma once
 
-#include <boost/container/flat_set.hpp>
 #include <memory>
 #include <utility>
 
-#include "fabric/subscriber.hpp"
-#include "platform/joins.hpp"
+#include "fabric/host_port.hpp"
 #include "platform/network.hpp"
 #include "platform/platform.hpp"
-#include "platform/ports.hpp"
-#include "wire/frame.hpp"
 
 namespace corvane::nodes {
 
-class HostStack final : public platform::Node, public platform::Network, private fabric::IgmpPorts {
+class HostStack final : public platform::Node, public platform::Network {
  public:
   HostStack(const PerLeg<wire::Ipv4>& addresses, const platform::Platform& platform, platform::Ports& ports);
 
@@ -27,33 +23,20 @@ class HostStack final : public platform::Node, public platform::Network, private
   LocalTime run() override;
   bool is_at_ease() const override { return !stirred_ && host_->is_at_ease(); }
 
-  wire::Ipv4 address(Leg leg) const override { return interfaces_[leg].address; }
-  void send(Leg leg, const wire::Datagram& datagram, platform::StampTag tag) override;
+  wire::Ipv4 address(Leg leg) const override { return legs_[leg].address(); }
+  void send(Leg leg, const wire::Datagram& datagram, platform::StampTag tag) override {
+    legs_[leg].send(datagram, tag);
+  }
   void join(Leg leg, wire::Endpoint group, wire::Ipv4 source) override;
   void leave(Leg leg, wire::Endpoint group, wire::Ipv4 source) override;
-  void listen(std::uint16_t udp_port) override { listening_.insert(udp_port); }
+  void listen(std::uint16_t udp_port) override;
 
  private:
-  struct Interface {
-    wire::Ipv4 address;
-    fabric::Subscriber subscriber;
-    platform::Joins joins;
-  };
-
-  bool accepts(const Interface& interface, const wire::Datagram& datagram) const;
-  wire::Membership membership(Leg leg, wire::Endpoint group, wire::Ipv4 source) const {
-    return {group.address, source == platform::kThisHost ? address(leg) : source};
-  }
-  void on_igmp(Leg leg, Bytes payload);
-  void on_arp(Leg leg, Bytes payload);
-  void send_igmp(PortId port, wire::Ipv4 destination, Bytes message) override;
-
   platform::Clock& clock_;
   platform::Reporter& reporter_;
   platform::Ports& ports_;
   bool stirred_ = true;  ///< IGMP may have something to say
-  PerLeg<Interface> interfaces_;
-  boost::container::flat_set<std::uint16_t> listening_;
+  PerLeg<fabric::HostPort> legs_;
   std::unique_ptr<platform::Host> host_;  ///< last, because it may leave its groups as it goes
 };
 

@@ -1,4 +1,4 @@
-// Follows the addresses of a node's two interfaces, which DHCP may give late or change, on a thread of its own.
+// Follows an interface's address, which DHCP may give late or change, on a thread of its own.
 #pragma once
 
 #include <spdlog/spdlog.h>
@@ -15,21 +15,22 @@ namespace corvane::native {
 
 class AddressWatch {
  public:
-  AddressWatch(PerLeg<std::string> interfaces, PerLeg<wire::Ipv4> first, PerLeg<wire::Ipv4> fixed)
-      : interfaces_(std::move(interfaces)),
-        addresses_{first.red, first.blue},
-        fixed_{fixed.red, fixed.blue},
+  AddressWatch(Leg leg, std::string interface, wire::Ipv4 first, wire::Ipv4 fixed)
+      : leg_(leg),
+        interface_(std::move(interface)),
+        address_(first),
+        fixed_(fixed),
         thread_([this](const std::stop_token& stop) {
           const std::stop_callback waker(stop, [this] { woken_.raise(); });
           for (; !stop.stop_requested(); await_change()) look();
         }) {}
 
   /// Safe in real time.
-  wire::Ipv4 address(Leg leg) const { return addresses_[leg]; }
+  wire::Ipv4 address() const { return address_; }
 
-  /// Receivers take the node's streams only from this address, so it is used whenever the interface has it.
-  void set_fixed(Leg leg, wire::Ipv4 address) {
-    if (fixed_[leg].exchange(address) != address) woken_.raise();
+  /// This address is used whenever the interface has it.
+  void set_fixed(wire::Ipv4 address) {
+    if (fixed_.exchange(address) != address) woken_.raise();
   }
 
  private:
@@ -43,35 +44,33 @@ class AddressWatch {
   }
 
   void look() {
-    for (const Leg leg : kLegs) {
-      check_path_filter(leg);
-      const wire::Ipv4 fixed = fixed_[leg];
-      const bool has_fixed = fixed != wire::Ipv4{} && Interface::choose_address(interfaces_[leg], fixed) == fixed;
-      const wire::Ipv4 present = has_fixed ? fixed : Interface::choose_address(interfaces_[leg], addresses_[leg]);
-      if (addresses_[leg].exchange(present) == present) continue;
-      spdlog::info("{} now has {}", name(leg), present == wire::Ipv4{} ? "no address" : dotted(present));
-    }
+    check_path_filter();
+    const wire::Ipv4 fixed = fixed_;
+    const bool has_fixed = fixed != wire::Ipv4{} && Interface::choose_address(interface_, fixed) == fixed;
+    const wire::Ipv4 present = has_fixed ? fixed : Interface::choose_address(interface_, address_);
+    if (address_.exchange(present) == present) return;
+    spdlog::info("{} now has {}", name(leg_), present == wire::Ipv4{} ? "no address" : dotted(present));
   }
 
   /// Again and again, since an interface that is plugged in afresh gets the machine's default.
-  void check_path_filter(Leg leg) {
-    const std::string& interface = interfaces_[leg];
-    const auto index = static_cast<int>(if_nametoindex(interface.c_str()));
-    if (index == 0 || interface == "lo") return;
+  void check_path_filter() {
+    const auto index = static_cast<int>(if_nametoindex(interface_.c_str()));
+    if (index == 0 || interface_ == "lo") return;
     const Result<bool> loosened = loosen_path_filter(index);
-    if (loosened.value_or(false)) spdlog::info("rp_filter on {} was strict, and is now loose", interface);
-    if (!std::exchange(has_strict_filter_[leg], !loosened) && !loosened) {
+    if (loosened.value_or(false)) spdlog::info("rp_filter on {} was strict, and is now loose", interface_);
+    if (!std::exchange(has_strict_filter_, !loosened) && !loosened) {
       spdlog::warn(
           "a strict rp_filter may drop what comes in on {0}, and cannot be changed ({1}); run: sysctl "
           "net/ipv4/conf/{0}/rp_filter=2",
-          interface, loosened.error().message);
+          interface_, loosened.error().message);
     }
   }
 
-  PerLeg<std::string> interfaces_;
-  PerLeg<bool> has_strict_filter_{};
-  PerLeg<std::atomic<wire::Ipv4>> addresses_;
-  PerLeg<std::atomic<wire::Ipv4>> fixed_;
+  Leg leg_;
+  std::string interface_;
+  bool has_strict_filter_ = false;
+  std::atomic<wire::Ipv4> address_;
+  std::atomic<wire::Ipv4> fixed_;
   Descriptor changes_ = watch_interfaces();
   WakeEvent woken_;
   std::jthread thread_;

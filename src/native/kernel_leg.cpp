@@ -5,8 +5,7 @@
 #include <algorithm>
 
 #include "native/local_groups.hpp"
-#include "wire/ptp.hpp"
-#include "wire/sap.hpp"
+#include "wire/stream_group.hpp"
 
 namespace corvane::native {
 namespace {
@@ -14,18 +13,15 @@ namespace {
 /// The only port whose stamps must be exact (IEEE 1588 annex C).
 constexpr std::uint16_t kPtpEventPort = 319;
 
+constexpr Duration kLinkCheckInterval = 50ms;
+constexpr Duration kDeadLinkCheckInterval = 5ms;
+
 /// PTP and the controllers' beacons are often silent for longer than a stream may be.
 constexpr std::uint32_t kSilencesOfSlowGroups = 8;
 
 /// The kernel loops a host's own datagrams back to any member, and its address may change.
 wire::Membership membership(wire::Endpoint group, wire::Ipv4 source) {
   return {group.address, source == platform::kThisHost ? wire::Ipv4{} : source};
-}
-
-bool is_stream(wire::Endpoint group) {
-  constexpr std::array kOtherPorts{kPtpEventPort, wire::ptp::kGeneralPort, wire::ptp::kVoteGroup.port,
-                                   wire::kControlPort};
-  return group != wire::kSapGroup && std::ranges::count(kOtherPorts, group.port) == 0;
 }
 
 std::vector<Result<PacketRing>> make_rings(std::size_t count, std::size_t frames) {
@@ -36,9 +32,13 @@ std::vector<Result<PacketRing>> make_rings(std::size_t count, std::size_t frames
 
 }  // namespace
 
-KernelLeg::KernelLeg(Leg leg, Interface interface)
+KernelLeg::KernelLeg(Leg leg, Interface interface, Descriptor claim, const Settings& settings, WakeEvent& control)
     : leg_(leg),
       interface_(std::move(interface)),
+      claim_(std::move(claim)),
+      uses_only_sockets_(settings.sockets_only),
+      control_(control),
+      addresses_(leg, interface_.name(), interface_.address(), settings.fixed_address),
       index_(interface_.state().index),
       stamper_(interface_.name(), std::bind_front(ask_for_card, interface_.name()), machine_now()),
       memberships_(interface_.name()),
@@ -46,9 +46,29 @@ KernelLeg::KernelLeg(Leg leg, Interface interface)
   reopen();
 }
 
+std::string KernelLeg::describe() const {
+  return fmt::format("{} on {}, stamped by the {}",
+                     address() == wire::Ipv4{} ? "waiting for an address" : dotted(address()), interface_.name(),
+                     stamper_.state() == StampState::card ? "card" : "kernel");
+}
+
 MediaLeg& KernelLeg::add_lane(WakeEvent& wake) {
   are_lanes_stale_ = true;
-  return *lanes_.emplace_back(Lane{std::make_unique<MediaLeg>(leg_), &wake}).leg;
+  return *lanes_.emplace_back(Lane{std::make_unique<KernelMediaLeg>(leg_, control_), &wake}).leg;
+}
+
+void KernelLeg::prepare_media(std::size_t outputs, Duration latency) {
+  if (outputs == 0 || uses_only_sockets_) return;
+  const bool permitted = static_cast<bool>(Descriptor(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, 0)));
+  spdlog::info("{} media comes through {}", name(leg_),
+               permitted ? "packet rings" : "sockets; with cap_net_raw it would cost far less");
+  if (permitted) open_rings(ring_sizer_.begin(outputs, latency));
+}
+
+// The longest rings come in a later turn, since control would lose its lock if it waited for their memory.
+void KernelLeg::make_room_for(std::size_t packets) {
+  if (const std::optional<std::size_t> frames = ring_sizer_.grow_to_usual(packets)) open_rings(*frames);
+  if (const std::optional<std::size_t> frames = ring_sizer_.grow_further(packets)) ordered_frames_ = *frames;
 }
 
 void KernelLeg::open_rings(std::size_t frames) { take_up(make_rings(lanes_.size(), frames)); }
@@ -83,7 +103,7 @@ void KernelLeg::find_local_listeners() {
 void KernelLeg::set_source_ports(const std::vector<platform::MediaThread::SourcePort>& ports) {
   source_ports_.clear();
   for (const auto& [wanted, fallback] : ports) source_ports_[wanted] = fallback;
-  if (may_send_frames_ && !frames_ && !ports.empty()) {
+  if (!uses_only_sockets_ && !frames_ && !ports.empty()) {
     if (std::optional<FrameSocket> socket = FrameSocket::open())
       frames_ = std::make_shared<FrameSocket>(std::move(*socket));
   }
@@ -110,20 +130,17 @@ void KernelLeg::report_full_rings() {
 void KernelLeg::attend_lanes() {
   attend_ordered_rings();
   for (const Lane& lane : lanes_) {
-    if (lane.leg->has_query() && lane.leg->take_query()) answer_query();
+    if (lane.leg->take_query()) answer_query();
   }
   if (std::exchange(are_lanes_stale_, false) && !lanes_.empty()) publish_to_lanes();
 }
 
 void KernelLeg::publish_to_lanes() {
   hear_lanes();
-  std::vector<StreamJoins::Join> streams;
-  joins_.for_each([&](wire::Endpoint group, wire::Ipv4 source) {
-    if (is_stream(group)) streams.push_back({group, source});
-  });
-  stream_joins_ = std::make_shared<StreamJoins>(streams);
+  stream_joins_ = std::make_shared<StreamJoins>(joins_);
+  const std::vector<StreamJoins::Join>& streams = stream_joins_->list();
   const wire::Ipv4 address = interface_.address();
-  MediaLeg::Links links{address, counters_.carrier, stream_joins_};
+  KernelMediaLeg::Links links{address, counters_.carrier, stream_joins_};
   for (const auto& [wanted, fallback] : source_ports_) {
     if (address == wire::Ipv4{}) break;
     SharedSocket socket = socket_for({wanted, address});
@@ -198,11 +215,11 @@ void KernelLeg::send(const wire::Datagram& datagram, platform::StampTag tag) {
 }
 
 void KernelLeg::join(wire::Endpoint group, wire::Ipv4 source) {
-  if (!is_stream(group)) socket_for({group.port, {}});
+  if (!wire::is_stream(group)) socket_for({group.port, {}});
   are_lanes_stale_ = true;
   joins_.add(group, source);
   memberships_.join(membership(group, source));
-  if (!is_stream(group)) return;
+  if (!wire::is_stream(group)) return;
   look_at_outgoing(true);
   // A switch goes on sending for 2 s after a leave, and might stop between this join and the kernel's report of it.
   reporter_.add(membership(group, source));
@@ -249,7 +266,30 @@ void KernelLeg::note(const Result<>& outcome) {
   if (!outcome) trouble_ = Error{fmt::format("{}: {}", interface_.name(), outcome.error().message)};
 }
 
-bool KernelLeg::check_link() {
+bool KernelLeg::check_link(LocalTime now, bool may_have_lost_ptp) {
+  if (now < link_due_) return false;
+  if (addresses_.address() != address()) move_to(addresses_.address());
+  const bool changed = check_interface();
+  if (now >= tick_due_) {
+    tick_due_ = now + kQuietAfter;
+    tick();
+  }
+  if (now >= joins_due_) {
+    joins_due_ = now + kJoinCheckInterval;
+    find_local_listeners();
+    if (!changed) repeat_silent_joins(may_have_lost_ptp);
+  }
+  report_through_silent_cut();
+  link_due_ = now + (counters_.carrier && !is_silently_cut() ? kLinkCheckInterval : kDeadLinkCheckInterval);
+  return changed;
+}
+
+LocalTime KernelLeg::end_turn(LocalTime /*now*/) {
+  attend_lanes();
+  return link_due_;
+}
+
+bool KernelLeg::check_interface() {
   hear_lanes();
   const LinkState state = interface_.state();
   const bool replaced = std::exchange(index_, state.index) != state.index;
@@ -277,9 +317,9 @@ void KernelLeg::repeat_silent_joins(bool may_have_lost_ptp) {
   bool may_be_local = source_ports_.empty();
   for (const Lane& lane : lanes_) may_be_local |= lane.leg->take_heard_outgoing();
   joins_.count_silences([&](wire::Endpoint group, wire::Ipv4 source, std::uint32_t silences) {
-    may_be_local |= silences > 0 && is_stream(group);
+    may_be_local |= silences > 0 && wire::is_stream(group);
     if (group.port == kPtpEventPort) silences = std::max(silences, checks_in_doubt_);
-    if (silences > 0 && (is_stream(group) || silences % kSilencesOfSlowGroups == 0)) {
+    if (silences > 0 && (wire::is_stream(group) || silences % kSilencesOfSlowGroups == 0)) {
       memberships_.report_again(membership(group, source));
     }
   });
@@ -292,7 +332,7 @@ void KernelLeg::answer_query() {
   if (std::exchange(has_answered_, true) || !memberships_.catch_up()) return;
   hear_lanes();
   joins_.for_each_quiet([&](wire::Endpoint group, wire::Ipv4 source) {
-    if (is_stream(group)) memberships_.report_again(membership(group, source));
+    if (wire::is_stream(group)) memberships_.report_again(membership(group, source));
   });
 }
 
@@ -300,7 +340,7 @@ void KernelLeg::report_through_silent_cut() {
   const bool is_cut = is_silently_cut();
   if (!std::exchange(was_silently_cut_, is_cut) && !is_cut) return;
   joins_.for_each_quiet([&](wire::Endpoint group, wire::Ipv4 source) {
-    if (is_stream(group)) reporter_.add(membership(group, source));
+    if (wire::is_stream(group)) reporter_.add(membership(group, source));
   });
   reporter_.send();
 }
@@ -315,19 +355,33 @@ void KernelLeg::reopen() {
   reporter_.open(index_);
 }
 
-void KernelLeg::watch(std::vector<pollfd>& watched) const {
+// PTP's event port comes before its general one.
+TrueTime KernelLeg::watch(std::vector<pollfd>& watched, bool is_resting) {
+  unwatched_.clear();
   for (const auto& [name, socket] : sockets_) {
-    if (socket) watched.push_back({.fd = socket->number(), .events = POLLIN});
+    if (socket) (is_resting ? unwatched_ : watched).push_back({.fd = socket->number(), .events = POLLIN});
+  }
+  return TrueTime::never();
+}
+
+void KernelLeg::collect(std::span<const pollfd> polled, Turn& turn) {
+  if (!unwatched_.empty()) {
+    wait_for(unwatched_, 0ns);
+    polled = unwatched_;
+  }
+  for (const pollfd& each : polled) {
+    if (each.revents != 0) collect_ready(each, turn);
   }
 }
 
-void KernelLeg::collect(const pollfd& ready, Inbox& inbox, Turn& turn) {
+void KernelLeg::collect_ready(const pollfd& ready, Turn& turn) {
   const auto found =
       std::ranges::find_if(sockets_, [&](auto& entry) { return entry.second && entry.second->number() == ready.fd; });
   if (found == sockets_.end()) return;
 
   const bool departures = (ready.revents & POLLERR) != 0;
-  const std::span<const Stamped> batch = departures ? found->second->departures(inbox) : found->second->arrivals(inbox);
+  const std::span<const Stamped> batch =
+      departures ? found->second->departures(*inbox_) : found->second->arrivals(*inbox_);
   stamper_.compare_clocks(found->first.first == kPtpEventPort);
   turn.begin();
   for (const Stamped& stamped : batch) departures ? take_departure(stamped, turn) : take_arrival(stamped, turn);
@@ -343,11 +397,11 @@ void KernelLeg::take_arrival(const Stamped& stamped, Turn& turn) {
   if (stamped.truncated || !wanted) {
     ++(stamped.truncated ? counters_.malformed : counters_.unwanted);
   } else if (udp_port != kPtpEventPort) {
-    turn.arrived(leg_, datagram, stamper_.kernel_time(stamped).value_or(TrueTime::never()));
+    turn.arrived(leg_, datagram, turn.stamp(stamper_.kernel_time(stamped).value_or(TrueTime::never())));
   } else {
     const bool is_looped_back = datagram.source.address == interface_.address();  // so no card has seen it
     const auto at = is_looped_back ? stamper_.event_time(stamped) : stamper_.time_arrival(stamped, machine_now());
-    if (at) turn.arrived(leg_, datagram, *at);
+    if (at) turn.arrived(leg_, datagram, turn.stamp(*at));
   }
 }
 
@@ -357,7 +411,7 @@ void KernelLeg::take_departure(const Stamped& stamped, Turn& turn) {
     return std::search(sent.begin(), sent.end(), each.opening.begin(), each.opening.end()) != sent.end();
   });
   const std::optional<TrueTime> at = stamper_.time_departure(stamped, machine_now());
-  if (awaited != awaited_.rend() && at) turn.departed(leg_, awaited->tag, *at);
+  if (awaited != awaited_.rend() && at) turn.departed(leg_, awaited->tag, turn.stamp(*at));
 }
 
 }  // namespace corvane::native

@@ -1,4 +1,4 @@
-// One leg of a native node: its interface, its sockets and its memberships.
+// A leg on one of the kernel's interfaces: its sockets, its packet rings and its memberships.
 #pragma once
 
 #include <poll.h>
@@ -9,102 +9,56 @@
 #include <map>
 #include <set>
 
-#include "evidence/records.hpp"
+#include "native/address_watch.hpp"
 #include "native/igmp_reporter.hpp"
+#include "native/kernel_media_leg.hpp"
 #include "native/leg_stamper.hpp"
-#include "native/media_leg.hpp"
 #include "native/memberships.hpp"
-#include "native/wake_event.hpp"
-#include "platform/joins.hpp"
-#include "platform/media_thread.hpp"
-#include "platform/network.hpp"
+#include "native/network_leg.hpp"
+#include "native/ring_sizer.hpp"
 
 namespace corvane::native {
 
-/// Takes what a leg has collected from one socket.
-class Turn {
+class KernelLeg final : public NetworkLeg {
  public:
-  virtual ~Turn() = default;
+  struct Settings {
+    wire::Ipv4 fixed_address;   ///< zero if any will do
+    bool sockets_only = false;  ///< see Options::sockets
+  };
 
-  /// Comes after the socket is read, so that no stamp lies in the turn's future.
-  virtual void begin() = 0;
+  /// `claim` is from Interface::claim(). The lanes raise `control` when they have heard a query.
+  KernelLeg(Leg leg, Interface interface, Descriptor claim, const Settings& settings, WakeEvent& control);
 
-  /// `at` is never() when the stamp is missing, which only matters to PTP, and so is never true of it.
-  virtual void arrived(Leg leg, const wire::Datagram& datagram, TrueTime at) = 0;
-  virtual void departed(Leg leg, platform::StampTag tag, TrueTime at) = 0;
-};
+  std::string describe() const override;
+  wire::Ipv4 address() const override { return interface_.address(); }
+  std::uint64_t hardware_address() const override { return interface_.hardware_address(); }
+  void send(const wire::Datagram& datagram, platform::StampTag tag) override;
+  void join(wire::Endpoint group, wire::Ipv4 source) override;
+  void leave(wire::Endpoint group, wire::Ipv4 source) override;
+  void listen(std::uint16_t udp_port) override;
+  void prefer_address(wire::Ipv4 address) override { addresses_.set_fixed(address); }
 
-/// It shares nothing with the other leg, and never waits, so its failure cannot hold that one up.
-/// It belongs to control. Streams come and go through the MediaLeg that it keeps for each lane.
-class KernelLeg {
- public:
-  KernelLeg(Leg leg, Interface interface);
+  MediaLeg& add_lane(WakeEvent& wake) override;
+  void prepare_media(std::size_t outputs, Duration latency) override;
+  void make_room_for(std::size_t packets) override;
+  void set_source_ports(const std::vector<platform::MediaThread::SourcePort>& ports) override;
 
-  MediaLeg& add_lane(WakeEvent& wake);
+  TrueTime watch(std::vector<pollfd>& watched, bool is_resting) override;
+  void collect(std::span<const pollfd> polled, Turn& turn) override;
+  bool check_link(LocalTime now, bool may_have_lost_ptp) override;
+  LocalTime end_turn(LocalTime now) override;
 
-  /// Gives each lane a ring, or a longer one in place of the one that it has. Until then, media comes through sockets.
-  void open_rings(std::size_t frames);
-
-  /// The same in a later turn, for rings so long that control would lose its lock if it waited for their memory.
-  void order_rings(std::size_t frames) { ordered_frames_ = frames; }
-
-  /// Before any stream is sent. The lanes then use a FrameSocket, if the kernel permits that.
-  void allow_frames() { may_send_frames_ = true; }
-  void set_source_ports(const std::vector<platform::MediaThread::SourcePort>& ports);
-
-  /// At the end of each turn: tells the lanes what has changed, and answers a query that one has heard.
-  void attend_lanes();
-
-  void send(const wire::Datagram& datagram, platform::StampTag tag);
-  void join(wire::Endpoint group, wire::Ipv4 source);
-  void leave(wire::Endpoint group, wire::Ipv4 source);
-  void listen(std::uint16_t udp_port);
-
-  /// The interface has been given another address, or has lost the one it had. Without one, the leg is down.
-  void move_to(wire::Ipv4 address);
-
-  /// Notices a change of carrier, and an interface that has gone or come back. True when either happened.
-  bool check_link();
-
-  /// To be called every kJoinCheckInterval. Asks the switches again for each group from which nothing is coming,
-  /// and for PTP's while the node leads, or has no grandmaster with a quorum.
-  void repeat_silent_joins(bool may_have_lost_ptp);
-  static constexpr Duration kJoinCheckInterval = 250ms;
-
-  /// To be called every kJoinCheckInterval, so that other programs on this machine hear the streams that they join.
-  void find_local_listeners();
-
-  /// To be called every kQuietAfter. A switch's query is answered at once for the streams that have been quiet for that
-  /// long.
-  void tick();
-  static constexpr Duration kQuietAfter = 50ms;
-
-  /// True while the leg has its carrier, but its streams and all other traffic stopped together over 500 ms ago.
-  bool is_silently_cut() const {
-    return counters_.carrier && stream_heard_in_ && heard_in_ - *stream_heard_in_ <= 1 &&
-           ticks_ - heard_in_ > 500ms / kQuietAfter;
-  }
-
-  /// To be called every few milliseconds of a silent cut, in which the switches may drop this leg's streams. It reports
-  /// those that are quiet, and once more afterwards: other traffic may end the silence before any report has got
-  /// through.
-  void report_through_silent_cut();
-
-  /// Adds its sockets to `watched`, PTP's event port before its general one.
-  void watch(std::vector<pollfd>& watched) const;
-
-  /// Reads one batch at most, and nothing unless `ready` is one of its own sockets.
-  void collect(const pollfd& ready, Inbox& inbox, Turn& turn);
-
-  const Interface& interface() const { return interface_; }
-  const LegStamper& stamper() const { return stamper_; }
-  evidence::PortCounters& counters() { return counters_; }
-  evidence::PortCounters all_counters() const;  ///< with the lanes'
-
-  /// The last thing that the kernel refused since the last call.
-  std::optional<Error> take_trouble() { return std::exchange(trouble_, {}); }
+  timing::StampQuality stamp_quality() const override { return stamper_.quality(); }
+  evidence::PortCounters& counters() override { return counters_; }
+  evidence::PortCounters all_counters() const override;
+  std::optional<Error> take_trouble() override { return std::exchange(trouble_, {}); }
 
  private:
+  static constexpr Duration kJoinCheckInterval = 250ms;
+
+  /// A switch's query is answered at once for the streams that have been quiet for this long.
+  static constexpr Duration kQuietAfter = 50ms;
+
   /// The kernel gives a stamped frame back whole, and it is known again by how its payload begins.
   struct AwaitedStamp {
     platform::StampTag tag;
@@ -114,7 +68,7 @@ class KernelLeg {
   using SocketName = std::pair<std::uint16_t, wire::Ipv4>;  ///< a port, then our address or zero
 
   struct Lane {
-    std::unique_ptr<MediaLeg> leg;
+    std::unique_ptr<KernelMediaLeg> leg;
     WakeEvent* wake;
     std::map<std::uint16_t, SharedSocket> receivers{};
     std::vector<std::shared_ptr<PacketRing>> rings{};
@@ -123,6 +77,37 @@ class KernelLeg {
 
   using NewRings = std::vector<Result<PacketRing>>;  ///< one for each lane
 
+  /// Gives each lane a ring, or a longer one in place of the one that it has. Until then, media comes through sockets.
+  void open_rings(std::size_t frames);
+
+  /// Tells the lanes what has changed, and answers a query that one has heard.
+  void attend_lanes();
+
+  /// The interface has been given another address, or has lost the one it had. Without one, the leg is down.
+  void move_to(wire::Ipv4 address);
+
+  /// Notices a change of carrier, and an interface that has gone or come back. True when either happened.
+  bool check_interface();
+
+  /// Asks the switches again for each group from which nothing is coming.
+  void repeat_silent_joins(bool may_have_lost_ptp);
+
+  /// So that other programs on this machine hear the streams that they join.
+  void find_local_listeners();
+
+  void tick();
+
+  /// True while the leg has its carrier, but its streams and all other traffic stopped together over 500 ms ago.
+  bool is_silently_cut() const {
+    return counters_.carrier && stream_heard_in_ && heard_in_ - *stream_heard_in_ <= 1 &&
+           ticks_ - heard_in_ > 500ms / kQuietAfter;
+  }
+
+  /// In a silent cut, the switches may drop this leg's streams. This reports those that are quiet, and once more
+  /// afterwards: other traffic may end the silence before any report has got through.
+  void report_through_silent_cut();
+
+  void collect_ready(const pollfd& ready, Turn& turn);
   void take_up(NewRings rings);
   void attend_ordered_rings();
   void report_full_rings();
@@ -139,12 +124,16 @@ class KernelLeg {
 
   Leg leg_;
   Interface interface_;
+  Descriptor claim_;
+  bool uses_only_sockets_;
+  WakeEvent& control_;
+  AddressWatch addresses_;
   int index_ = 0;
   std::vector<Lane> lanes_;
+  RingSizer ring_sizer_;
   std::size_t ordered_frames_ = 0;
   std::future<NewRings> coming_rings_;
   bool are_lanes_stale_ = false;
-  bool may_send_frames_ = false;
   bool looks_at_outgoing_ = true;
   std::map<std::uint16_t, std::uint16_t> source_ports_;  ///< and the fallback of each
   std::shared_ptr<const FrameSocket> frames_;
@@ -156,6 +145,11 @@ class KernelLeg {
   platform::Joins joins_;
   Memberships memberships_;
   IgmpReporter reporter_;
+  std::unique_ptr<Inbox> inbox_ = std::make_unique<Inbox>();
+  std::vector<pollfd> unwatched_;  ///< its sockets, during a rest
+  LocalTime link_due_;
+  LocalTime joins_due_;
+  LocalTime tick_due_;
   std::int64_t ticks_ = 0;
   std::int64_t heard_in_ = 0;                    ///< the last tick in which a wanted datagram came from another host
   std::optional<std::int64_t> stream_heard_in_;  ///< the same, for a stream's packet

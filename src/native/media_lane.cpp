@@ -26,13 +26,12 @@ WakeEvent& wake_event_of(const MediaLane::Parts& parts, WakeEvent& own) {
 }  // namespace
 
 MediaLane::MediaLane(const Parts& parts, const ThreadRecords& records)
-    : kernel_legs_(parts.legs),
-      rings_(parts.rings),
+    : network_(parts.network),
       wake_(wake_event_of(parts, own_wake_)),
-      legs_{&parts.legs.red.add_lane(wake_), &parts.legs.blue.add_lane(wake_)},
+      legs_{&network_.leg(Leg::red).add_lane(wake_), &network_.leg(Leg::blue).add_lane(wake_)},
       sound_card_(parts.sound_card),
       crystal_(parts.crystal),
-      control_(parts.control),
+      control_(network_.control_wake()),
       records_(records),
       witness_(records_, machine_now()),
       converters_(parts.numbers, parts.known, *this, witness_, parts.is_tapped),
@@ -115,37 +114,24 @@ bool MediaLane::wait() {
   const LocalTime rest_ends = end_of_rest();
   const bool resting = is_standby_ || rest_ends != LocalTime::never();
   watched_.assign(1, wake_.to_watch());
+  TrueTime until = witness_.now() + (std::min({due_, rest_ends, now() + kLongestSleep}) - now());
   for (const Leg leg : kLegs) {
-    if (!resting) legs_[leg]->watch(watched_);
+    if (!resting) until = std::min(until, legs_[leg]->watch(watched_));
   }
-  const Duration span = std::min({due_, rest_ends, now() + kLongestSleep}) - now();
-  wait_for(watched_, span - (machine_now() - witness_.now()));
-  if (!is_standby_) return resting;
-  for (const Leg leg : kLegs) legs_[leg]->watch(watched_);
-  for (pollfd& socket : std::span(watched_).subspan(1))
-    socket.revents = POLLIN;  // to look at a ring costs no system call
-  return true;
+  wait_for(watched_, until - machine_now());
+  return resting;
 }
 
 void MediaLane::take_turn(bool has_rested) {
   if (watched_.front().revents != 0) wake_.clear();
   Haul all;
-  for (const pollfd& socket : std::span(watched_).subspan(1)) {
-    if (socket.revents == 0) continue;
-    for (const Leg leg : kLegs) {
-      const Haul haul = legs_[leg]->collect(socket, *inbox_, *this);
-      all = {all.packets + haul.packets, all.full || haul.full};
-    }
+  for (const Leg leg : kLegs) {
+    all += is_standby_ ? legs_[leg]->collect_as_standby(*this)
+                       : legs_[leg]->collect(std::span(watched_).subspan(1), *this);
   }
   if (!has_rested) pacer_.note(now(), all.packets, !all.full);
 
-  const bool clocks_due = witness_.now() >= clocks_due_;
-  if (clocks_due) clocks_due_ = witness_.now() + kLongestSleep / 2;
-  for (const Leg leg : kLegs) {
-    legs_[leg]->update();
-    if (clocks_due) legs_[leg]->compare_clocks();
-    if (legs_[leg]->has_query()) wake_control();
-  }
+  for (const Leg leg : kLegs) legs_[leg]->update(witness_.now());
   has_unrun_batch_ = false;
   begin_batch();
   run_task();
@@ -162,10 +148,11 @@ void MediaLane::run_task() {
 }
 
 // What is due to be sent does not wait for a second batch.
-void MediaLane::begin_batch() {
+TrueTime MediaLane::begin_batch() {
   if (std::exchange(has_unrun_batch_, false) && now() >= due_) run_task();
   witness_.move_to(machine_now());
   task_->begin_turn(now());
+  return witness_.now();
 }
 
 // A stamp is never later than the turn that hears of it.

@@ -1,9 +1,10 @@
 // A thread that runs a device's media engine and nothing else, with its own sockets, converters and records.
 #pragma once
 
+#include "native/host_clock.hpp"
+#include "native/node_network.hpp"
 #include "native/pacer.hpp"
 #include "native/program_ports.hpp"
-#include "native/ring_sizer.hpp"
 #include "native/sound_card.hpp"
 #include "native/stream_inputs.hpp"
 #include "native/thread_records.hpp"
@@ -23,12 +24,10 @@ class MediaLane final : public platform::MediaThread,
     const show::Show& show;
     const evidence::StreamNumbers& numbers;
     const recording::KnownContent* known;
-    PerLeg<KernelLeg>& legs;
-    RingSizer& rings;
+    NodeNetwork& network;
     InputFiles& files;
     SoundCard* sound_card;
     const Crystal& crystal;
-    WakeEvent& control;
     bool is_tapped;  ///< see recording::Converters
     ProgramPorts* ports = nullptr;
   };
@@ -47,9 +46,11 @@ class MediaLane final : public platform::MediaThread,
   void start(platform::MediaTask& task) override;
   void stop() override;
   void wake() override;
-  void make_room_for(std::size_t packets) override { rings_.make_room_for(packets); }
+  void make_room_for(std::size_t packets) override {
+    for (const Leg leg : kLegs) network_.leg(leg).make_room_for(packets);
+  }
   void set_source_ports(std::vector<SourcePort> ports) override {
-    for (const Leg leg : kLegs) kernel_legs_[leg].set_source_ports(ports);
+    for (const Leg leg : kLegs) network_.leg(leg).set_source_ports(ports);
   }
 
   /// What the converters run on.
@@ -80,11 +81,10 @@ class MediaLane final : public platform::MediaThread,
 
   Tick tick() override;
   void count_discard(PortId port, platform::Discard why) override;
-  void begin_batch() override;
+  TrueTime begin_batch() override;
   void arrived(Leg leg, const wire::Datagram& datagram, TrueTime at) override;
 
-  PerLeg<KernelLeg>& kernel_legs_;  ///< for control
-  RingSizer& rings_;                ///< likewise
+  NodeNetwork& network_;  ///< for control
   WakeEvent own_wake_;
   WakeEvent& wake_;  ///< its own, or for the first lane the sound card's
   PerLeg<MediaLeg*> legs_;
@@ -101,10 +101,8 @@ class MediaLane final : public platform::MediaThread,
   StreamInputs inputs_;
   recording::StatusRecorder status_recorder_;
   Pacer pacer_;
-  std::unique_ptr<Inbox> inbox_ = std::make_unique<Inbox>();
   std::vector<pollfd> watched_;
   LocalTime due_;
-  TrueTime clocks_due_;
   MediaLane* standby_ = nullptr;
   bool is_standby_ = false;
   std::uint64_t takeovers_told_ = 0;  ///< by control

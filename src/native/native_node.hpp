@@ -1,4 +1,4 @@
-// The native world: one device, grandmaster or controller on a machine's real red and blue interfaces.
+// The native world: one device, grandmaster or controller on a machine, with its red and blue legs.
 #pragma once
 
 #include <atomic>
@@ -22,7 +22,7 @@ class ProgramPorts;
 class TakeRecorder;
 
 struct Options {
-  PerLeg<std::string> interfaces;
+  PerLeg<std::string> interfaces;  ///< each the name of a kernel's interface, or the path of a switch's jack
   std::optional<std::filesystem::path> listen;       ///< the folder for what the outputs play
   std::optional<std::filesystem::path> disk;         ///< the file for its routes
   std::filesystem::path key_file;                    ///< where `keys` came from, if anywhere

@@ -24,7 +24,7 @@ constexpr int kRefusalsNeeded = 4;
 
 }  // namespace
 
-bool PeerExitProbe::has_stopped(PerLeg<wire::Ipv4> addresses, PerLeg<std::uint64_t> cards, LocalTime now) {
+bool PeerExitProbe::has_stopped(PerLeg<wire::Ipv4> addresses, PerLeg<std::uint64_t> cards, TrueTime now) {
   const auto [entry, is_new] = visits_.try_emplace({addresses.red, addresses.blue});
   Visit& visit = entry->second;
   if (!is_new && now - visit.knocked < kBetweenKnocks) return false;

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 
-#include "base/time.hpp"
+#include "evidence/true_time.hpp"
 #include "native/interface.hpp"
 
 namespace corvane::native {
@@ -15,11 +15,11 @@ class PeerExitProbe {
   explicit PeerExitProbe(PerLeg<std::string> interfaces) : interfaces_(std::move(interfaces)) {}
 
   /// See platform::Network::has_stopped().
-  bool has_stopped(PerLeg<wire::Ipv4> addresses, PerLeg<std::uint64_t> cards, LocalTime now);
+  bool has_stopped(PerLeg<wire::Ipv4> addresses, PerLeg<std::uint64_t> cards, TrueTime now);
 
  private:
   struct Visit {
-    LocalTime knocked;
+    TrueTime knocked;
     std::uint16_t udp_port = 0;  ///< of the last knock, if that left on both legs
     int refusals = 0;            ///< in a row, each on both legs
   };

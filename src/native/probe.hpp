@@ -29,7 +29,7 @@ class Probe {
   /// Called before each turn. Presses the buttons that the scenario has asked for.
   virtual void before_turn(platform::Panel& panel) = 0;
 
-  // Each of these is asked for once, and must outlive the node. With null, the node uses the machine's own.
+  // Each of these must outlive the node. With null, the node uses the machine's own.
 
   virtual const Crystal* crystal() { return nullptr; }
   virtual PortStamps* port_stamps() { return nullptr; }

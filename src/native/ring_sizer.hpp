@@ -4,30 +4,34 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <optional>
 
-#include "native/kernel_leg.hpp"
+#include "native/packet_ring.hpp"
+#include "platform/media_thread.hpp"
 
 namespace corvane::native {
 
+/// Each method returns the frames that the rings are now to have, or nothing if they are to stay as they are.
 class RingSizer {
  public:
-  explicit RingSizer(PerLeg<KernelLeg>& legs) : legs_(legs) {}
-
-  /// Opens rings with room for a stream of the shortest packets on every output, through a short stall.
-  void open(std::size_t outputs, Duration latency) {
+  /// Room for a stream of the shortest packets on every output, through a short stall.
+  std::size_t begin(std::size_t outputs, Duration latency) {
     usual_ = std::max<std::size_t>(8192, 50 * outputs);
-    resize(
+    frames_ =
         std::clamp(platform::packets_to_hold(8000.0 * static_cast<double>(outputs), std::min<Duration>(latency, 4ms)),
-                   kShortest, usual_));
+                   kShortest, usual_);
+    return frames_;
   }
 
-  /// Does nothing unless it has been opened.
-  void make_room_for(std::size_t packets) {
-    if (packets > frames_ && frames_ < usual_) resize(usual_);
-    if (frames_ == 0 || packets <= frames_ || frames_ >= longest_) return;
-    // A ring that has been outgrown is kept, so each is at least twice as long as the last.
-    frames_ = std::min(std::max(packets + packets / 4, 2 * frames_), longest_);
-    for (const Leg leg : kLegs) legs_[leg].order_rings(frames_);
+  std::optional<std::size_t> grow_to_usual(std::size_t packets) {
+    if (packets <= frames_ || frames_ >= usual_) return std::nullopt;
+    return frames_ = usual_;
+  }
+
+  /// A ring that has been outgrown is kept, so each is at least twice as long as the last.
+  std::optional<std::size_t> grow_further(std::size_t packets) {
+    if (frames_ == 0 || packets <= frames_ || frames_ >= longest_) return std::nullopt;
+    return frames_ = std::min(std::max(packets + packets / 4, 2 * frames_), longest_);
   }
 
  private:
@@ -40,12 +44,6 @@ class RingSizer {
     return std::min(std::size_t{200} << 20, memory / 32) / PacketRing::kFrameBytes;
   }
 
-  void resize(std::size_t frames) {
-    frames_ = frames;
-    for (const Leg leg : kLegs) legs_[leg].open_rings(frames);
-  }
-
-  PerLeg<KernelLeg>& legs_;
   std::size_t frames_ = 0;
   std::size_t usual_ = 0;  ///< a tenth of a second of stereo streams, and a good many pictures' packets
   std::size_t longest_ = longest_here();

@@ -38,6 +38,11 @@ inline void wait_for(std::span<pollfd> watched, Duration longest) {
   ppoll(watched.data(), watched.size(), &timeout, nullptr);
 }
 
+/// Whether the last wait_for() found `wanted`'s descriptor ready.
+inline bool is_ready(std::span<const pollfd> polled, const pollfd& wanted) {
+  return std::ranges::any_of(polled, [&](const pollfd& each) { return each.fd == wanted.fd && each.revents != 0; });
+}
+
 inline ifreq request_for(const std::string& interface, void* data = nullptr) {
   ifreq request{};
   interface.copy(request.ifr_name, IFNAMSIZ - 1);

@@ -8,8 +8,9 @@ namespace corvane::wire {
 
 /// True if what is sent to `group` is for a device's media lanes.
 constexpr bool is_stream(Endpoint group) {
-  return group.address.is_multicast() && group != kSapGroup && group.port != ptp::kEventPort &&
-         group.port != ptp::kGeneralPort && group.port != ptp::kVoteGroup.port && group.port != kControlPort;
+  return group.address.is_multicast() && group != kSapGroup && group != kGlobalSapGroup &&
+         group.port != ptp::kEventPort && group.port != ptp::kGeneralPort && group.port != ptp::kVoteGroup.port &&
+         group.port != kControlPort;
 }
 
 }  // namespace corvane::wire

@@ -1,46 +1,25 @@
-#include "native/media_leg.hpp"
+#include "native/kernel_media_leg.hpp"
 
 #include <algorithm>
 
 namespace corvane::native {
 namespace {
 
-/// About a tenth of a millisecond's work, so that a flood on one leg cannot keep the lane from the other.
-constexpr std::size_t kRingBatch = 512;
+/// So that two steps of the system's clock do not pass for one.
+constexpr Duration kComparisonInterval = 25ms;
 
 }  // namespace
 
-StreamJoins::StreamJoins(std::vector<Join> joins) : joins_(std::move(joins)), heard_(joins_.size()) {
-  for (std::uint32_t each = 0; each < joins_.size(); ++each)
-    numbers_[platform::Joins::key(joins_[each].group, joins_[each].source)] = each;
+void KernelMediaLeg::update(TrueTime now) {
+  links_.update();
+  if (now < comparison_due_) return;
+  comparison_due_ = now + kComparisonInterval;
+  system_clock_.compare();
 }
 
-bool StreamJoins::cover(const wire::Datagram& datagram, wire::Ipv4 own_address) const {
-  return hear(datagram.destination, datagram.source.address) ||
-         hear(datagram.destination, platform::Joins::unnamed_source(datagram, own_address));
-}
-
-bool StreamJoins::hear(wire::Endpoint group, wire::Ipv4 source) const {
-  const auto found = numbers_.find(platform::Joins::key(group, source));
-  if (found == numbers_.end()) return false;
-  std::atomic<bool>& heard = heard_[found->second];
-  if (!heard.load(std::memory_order_relaxed)) heard.store(true, std::memory_order_relaxed);
-  return true;
-}
-
-void MediaLeg::add_counters_to(evidence::PortCounters& counters) const {
-  counters.frames_in += frames_in_.get();
-  counters.frames_out += frames_out_.get();
-  counters.bytes_out += bytes_out_.get();
-  counters.overflowed += overflowed_.get();
-  counters.no_carrier += no_carrier_.get();
-  counters.malformed += malformed_.get();
-  counters.unwanted += unwanted_.get();
-}
-
-void MediaLeg::send(const wire::Datagram& datagram, bool is_of_a_burst) {
+void KernelMediaLeg::send(const wire::Datagram& datagram, bool is_of_a_burst) {
   const Links& links = links_.get();
-  if (links.senders.empty() || !links.carrier) return no_carrier_.add(1);
+  if (links.senders.empty() || !links.carrier) return counts().no_carrier.add(1);
   // The pairing port changes with either leg's address, and the engine and this leg hear of that at different moments.
   // Meanwhile the packet goes from the pairing port that this leg has, which is its highest.
   auto socket = links.senders.find(datagram.source.port);
@@ -55,39 +34,58 @@ void MediaLeg::send(const wire::Datagram& datagram, bool is_of_a_burst) {
   links.outbox->add(whole, *links.frames, links.interface_index);
 }
 
-void MediaLeg::flush() {
+void KernelMediaLeg::flush() {
   Outbox* outbox = links_.get().outbox.get();
   if (outbox == nullptr || outbox->is_empty()) return;
   const Outbox::Sent tally = outbox->send();
-  frames_out_.add(tally.sent);
-  bytes_out_.add(tally.bytes);
-  overflowed_.add(tally.overflowed);
-  no_carrier_.add(tally.refused);
+  counts().frames_out.add(tally.sent);
+  counts().bytes_out.add(tally.bytes);
+  counts().overflowed.add(tally.overflowed);
+  counts().no_carrier.add(tally.refused);
 }
 
-void MediaLeg::watch(std::vector<pollfd>& watched) const {
+TrueTime KernelMediaLeg::watch(std::vector<pollfd>& watched) {
   for (const SharedSocket& socket : links_.get().receivers)
     watched.push_back({.fd = socket->number(), .events = POLLIN});
   for (const auto& ring : links_.get().rings) watched.push_back({.fd = ring->number(), .events = POLLIN});
+  return TrueTime::never();
 }
 
-Haul MediaLeg::collect(const pollfd& ready, Inbox& inbox, Taker& taker) {
+Haul KernelMediaLeg::collect(std::span<const pollfd> polled, Taker& taker) {
+  Haul all;
+  for (const pollfd& each : polled) {
+    if (each.revents != 0) all += collect_ready(each, taker);
+  }
+  return all;
+}
+
+Haul KernelMediaLeg::collect_as_standby(Taker& taker) {
+  Haul all;
+  for (const SharedSocket& socket : links_.get().receivers) all += collect_socket(*socket, taker);
+  for (const auto& ring : links_.get().rings) all += collect_ring(*ring, taker);
+  return all;
+}
+
+Haul KernelMediaLeg::collect_ready(const pollfd& ready, Taker& taker) {
   for (const auto& ring : links_.get().rings) {
-    if (ready.fd == ring->number()) return collect_ring(*ring, ready, taker);
+    if (ready.fd != ring->number()) continue;
+    if (ready.revents & POLLERR) ring->clear_error();
+    return collect_ring(*ring, taker);
   }
   const std::vector<SharedSocket>& sockets = links_.get().receivers;
   const auto found = std::ranges::find(sockets, ready.fd, &UdpSocket::number);
-  if (found == sockets.end()) return {};
+  return found == sockets.end() ? Haul{} : collect_socket(**found, taker);
+}
 
-  const std::span<const Stamped> batch = (*found)->arrivals(inbox);
+Haul KernelMediaLeg::collect_socket(const UdpSocket& socket, Taker& taker) {
+  const std::span<const Stamped> batch = socket.arrivals(*inbox_);
   system_clock_.compare();
   taker.begin_batch();
   for (const Stamped& stamped : batch) take_arrival(stamped, false, taker);
   return {batch.size(), batch.size() == Inbox::kBatch};
 }
 
-Haul MediaLeg::collect_ring(PacketRing& ring, const pollfd& ready, Taker& taker) {
-  if (ready.revents & POLLERR) ring.clear_error();
+Haul KernelMediaLeg::collect_ring(PacketRing& ring, Taker& taker) {
   const std::size_t count = ring.waiting(kRingBatch);
   system_clock_.compare();
   taker.begin_batch();
@@ -95,6 +93,7 @@ Haul MediaLeg::collect_ring(PacketRing& ring, const pollfd& ready, Taker& taker)
     auto [stamped, outgoing, is_query, segment_bytes] = ring.front();
     if (is_query) {
       has_query_ = true;
+      control_.raise();
     } else if (segment_bytes == 0) {
       take_arrival(stamped, outgoing, taker);
     } else {
@@ -107,12 +106,12 @@ Haul MediaLeg::collect_ring(PacketRing& ring, const pollfd& ready, Taker& taker)
   return {count, count == kRingBatch};
 }
 
-void MediaLeg::take_arrival(const Stamped& stamped, bool is_outgoing, Taker& taker) {
+void KernelMediaLeg::take_arrival(const Stamped& stamped, bool is_outgoing, Taker& taker) {
   const Links& links = links_.get();
   const bool wanted = links.joins->cover(stamped.datagram, links.address);
   if (is_outgoing && !wanted) return;
   if (is_outgoing) has_heard_outgoing_.store(true, std::memory_order_relaxed);
-  frames_in_.add(1);
+  counts().frames_in.add(1);
   if (stamped.truncated || !wanted) return count_discard(stamped.truncated);
   taker.arrived(leg_, stamped.datagram, system_clock_.translate(stamped.by_kernel).value_or(TrueTime::never()));
 }

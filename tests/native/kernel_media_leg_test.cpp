@@ -1,5 +1,5 @@
 // What a lane's leg sends, over loopback.
-#include "native/media_leg.hpp"
+#include "native/kernel_media_leg.hpp"
 
 #include <arpa/inet.h>
 #include <gtest/gtest.h>
@@ -11,18 +11,19 @@ constexpr wire::Ipv4 kLoopback = wire::Ipv4::of(127, 0, 0, 1);
 
 SharedSocket any_free_port() { return std::make_shared<UdpSocket>(UdpSocket::open(0, {kLoopback, 0}).value()); }
 
-TEST(MediaLeg, SendsWhileItAndTheEngineDifferOnThePairingPort) {
+TEST(KernelMediaLeg, SendsWhileItAndTheEngineDifferOnThePairingPort) {
   const SharedSocket listener = any_free_port();
   sockaddr_in address{};
   socklen_t size = sizeof address;
   ASSERT_EQ(getsockname(listener->number(), reinterpret_cast<sockaddr*>(&address), &size), 0);
 
-  MediaLeg leg(Leg::blue);
+  WakeEvent control;
+  KernelMediaLeg leg(Leg::blue, control);
   leg.publish({.address = kLoopback,
                .carrier = true,
                .senders = {{62'000, any_free_port()}},
                .outbox = std::make_shared<Outbox>()});
-  leg.update();
+  leg.update({});
   const auto inbox = std::make_unique<Inbox>();
   for (const std::uint16_t port : {61'000, 62'000, 63'000}) {
     const Blob packet(port / 1000);

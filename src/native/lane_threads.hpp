@@ -1,0 +1,22 @@
+// The threads of a device: which runs control and which each lane, at what priority and on which cores.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "native/media_lane.hpp"
+
+namespace corvane::native {
+
+using StopCheck = std::function<bool()>;
+
+/// A second lane rides out a core that is taken away for some tens of milliseconds. A long latency does that by itself.
+std::size_t default_lanes(Duration shortest_latency);
+
+/// Runs one or two lanes, and `run_control` beside them, until `stop` says so. The calling thread carries the first
+/// lane, since that is the thread that a service gives its priority and its core.
+void run_lanes(std::span<const std::unique_ptr<MediaLane>> lanes,
+               const std::function<void(const StopCheck&)>& run_control, bool owns_process, const StopCheck& stop);
+
+}  // namespace corvane::native

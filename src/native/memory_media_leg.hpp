@@ -1,0 +1,51 @@
+// A memory port as a media lane has it. Both lanes read one ring, and each writes its own.
+#pragma once
+
+#include <memory>
+
+#include "base/published.hpp"
+#include "native/media_leg.hpp"
+#include "native/stream_joins.hpp"
+#include "ports/memory_link.hpp"
+
+namespace corvane::native {
+
+class MemoryMediaLeg final : public MediaLeg {
+ public:
+  struct Links {
+    std::shared_ptr<ports::MemoryLink> link;  ///< null while the leg is not plugged in
+    wire::Ipv4 address;
+    std::shared_ptr<const StreamJoins> joins;
+  };
+
+  MemoryMediaLeg(Leg leg, bool is_standby) : leg_(leg), is_standby_(is_standby) {}
+
+  // For control.
+
+  void publish(Links links) { links_.publish(std::move(links)); }
+
+  /// How often this lane has found that unread frames were overwritten.
+  std::uint64_t overruns() const { return overruns_.get(); }
+
+  // For the lane.
+
+  void update(TrueTime /*now*/) override { links_.update(); }
+  TrueTime watch(std::vector<pollfd>& watched) override;
+  Haul collect(std::span<const pollfd> polled, Taker& taker) override;
+  Haul collect_as_standby(Taker& taker) override;
+  void send(const wire::Datagram& datagram, bool is_of_a_burst) override;
+  void flush() override;
+
+ private:
+  Haul read(ports::FrameReader& reader, Taker& taker);
+  void take_arrival(const ports::TimedFrame& arrival, Taker& taker);
+
+  Leg leg_;
+  bool is_standby_;
+  bool has_armed_bell_ = false;
+  std::optional<TrueTime> sent_at_;  ///< of the frames since the last flush()
+  Relaxed<std::uint64_t> overruns_;
+  Published<Links> links_;
+};
+
+}  // namespace corvane::native
