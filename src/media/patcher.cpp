@@ -135,7 +135,9 @@ void Patcher::add(PatchedRoute& route, const Subscription& subscription, bool is
     if (held_until_ || !clock_.is_set()) continue;
     if (is_prepared) playout.hold_until(from_);
     // Where it takes over from another route, any wait for its stream is heard as a gap.
-    if (subscription.newest || std::any_of(first, end, is_in_use)) playout.begin(from_);
+    if (!subscription.newest && std::none_of(first, end, is_in_use)) continue;
+    playout.begin(from_);
+    playout.notice_gaps(clock_.now());  // a change of latency may reach back, and the old route's notices have lapsed
   }
 }
 

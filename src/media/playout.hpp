@@ -107,8 +107,8 @@ class Playout : public PlayoutHook<MergedStream>, public PlayoutHook<class Patch
   /// The first packet whose deadline is after `time`.
   PacketNumber first_due_after(ShowTime time) const;
 
-  /// The first stamp after all that it has handed over, and whose deadline is still to come.
-  SampleTime first_awaited(ShowTime now) const { return cadence_.stamp(std::max(newest_ + 1, first_due_after(now))); }
+  /// The first stamp after all that either source of its route has handed over, and whose deadline is still to come.
+  SampleTime first_awaited(ShowTime now) const;
 
   /// Gives notice of the gaps whose deadlines have passed, ahead of their reports.
   void notice_gaps(ShowTime now) {

@@ -57,6 +57,17 @@ TEST(LatencyChange, OneThatComesLateLeavesNoGapReportedBeyondTheEndOfAWaitingRou
   }
 }
 
+TEST(LatencyChange, OneThatReachesBackNoticesTheGapsOfItsNewRouteAtOnce) {
+  ReceiverBench bench;
+  bench.arrive_on_both(0, 10);
+  bench.run_until(bench.sent(100) + 3ms);
+  bench.receiver.set_latency(20ms, {2, kNoon + 20ms, kLatency}, 2);
+  bench.run_until(bench.now + 1us);
+  ASSERT_LT(bench.started.at(0), bench.cadence.stamp(bench.origin + 70));
+  ASSERT_THAT(bench.noticed, testing::Not(testing::IsEmpty())) << "a power cut before the next sweep would lose it";
+  EXPECT_GT(bench.noticed.back().first + bench.noticed.back().packets, bench.origin + 80);
+}
+
 TEST(LatencyChange, IsMadeOnceThoughShowTimeGoesBackAndComesToItsStampAgain) {
   ReceiverBench bench;
   bench.receiver.set_latency(9ms, {2, kNoon + 20ms, kLatency}, 2);

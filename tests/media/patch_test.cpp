@@ -286,6 +286,20 @@ TEST(Patching, AReceiverThatShutsDownHandsOverAnOutputOnlyOnceBothItsSourcesHave
   EXPECT_EQ(bench.receiver.silent_from().at(0).n, bench.handed.back().fire.n + samples_in(1ms));
 }
 
+TEST(Patching, AReceiverThatShutsDownEndsARouteOnlyAfterWhatItsBackupHasHandedOver) {
+  ReceiverBench bench;
+  bench.route.backup = {{stream_of(1)}};
+  bench.receiver.patch({&bench.route, 1}, bench.cadence.stamp(bench.origin));
+  bench.arrive_on_both(0, 5);
+  const Stream& backup = bench.route.backup->stream;
+  for (int n = 0; n < 15; ++n)
+    bench.deliver(bench.sent(n), Leg::red, backup, ReceiverBench::bytes_of(backup, bench.origin + n));
+  bench.run_until(bench.sent(14) + 500us);
+  bench.receiver.leave_all();
+  ASSERT_EQ(bench.handed.back().packet, bench.origin + 14);
+  EXPECT_EQ(bench.stopped.at(0), bench.cadence.stamp(bench.origin + 15));
+}
+
 TEST(Patching, APacketFromASenderThatIsFarAheadDoesNotPutOffThePatch) {
   ReceiverBench bench;
   const std::vector<Route> routes{bench.route, {.stream = stream_of(1), .output = 8}};

@@ -159,6 +159,7 @@ class ReceiverBench : private ReceiverActions, private PlayerActions {
   std::vector<Receiver::Verdict> verdicts;
   std::map<StreamId, int> memberships;
   std::map<OutputId, SampleTime> started;
+  std::map<OutputId, SampleTime> stopped;
 
  private:
   struct Arrival {
@@ -174,7 +175,10 @@ class ReceiverBench : private ReceiverActions, private PlayerActions {
     return !tag || shown == tag;
   }
   void latency_claimed() override { receiver.hear_senders(); }
-  void route_stopped(OutputId, SampleTime) override { noticed.clear(); }
+  void route_stopped(OutputId output, SampleTime from) override {
+    stopped[output] = from;
+    noticed.clear();
+  }
   void gap_noticed(const Stream&, const Gap& gap) override { noticed.push_back(gap); }
   void copies_differ(const Stream&) override { ++differing_copies; }
   void route_stats(const Stream&, const RouteStats& report) override { stats.push_back(report); }
