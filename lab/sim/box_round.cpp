@@ -22,6 +22,12 @@ std::optional<NodeId> cables_of(const show::Node& node, const show::Show& hardwa
 
 }  // namespace
 
+std::vector<std::string> AdviceToFollow::in_next_round(std::vector<std::string> replies) {
+  std::erase_if(replies, [&](const std::string& it) { return std::ranges::count(of_third_round_, it) > 0; });
+  if (++rounds_ == 3) of_third_round_ = replies;
+  return replies;
+}
+
 BoxRound check_boxes(const control::ControllerApi& leader, const std::vector<std::string>& replies,
                      const VirtualPlant& plant, const show::Show& hardware, const show::Inventory& inventory,
                      Duration time_left) {

@@ -18,6 +18,17 @@ struct BoxRound {
   std::vector<control::Action> actions;
 };
 
+/// Advice that has failed three times is not followed again, so a request that is stuck through those fails its night.
+class AdviceToFollow {
+ public:
+  /// Of the latest `replies` to the requests that wait: all, or after the third round those that are new since then.
+  std::vector<std::string> in_next_round(std::vector<std::string> replies);
+
+ private:
+  int rounds_ = 0;
+  std::vector<std::string> of_third_round_;
+};
+
 /// `replies` are the latest to the requests that wait.
 BoxRound check_boxes(const control::ControllerApi& leader, const std::vector<std::string>& replies,
                      const VirtualPlant& plant, const show::Show& hardware, const show::Inventory& inventory,

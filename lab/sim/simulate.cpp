@@ -47,9 +47,11 @@ TrueTime play(const show::Show& show, const physics::Sources& sources, const sho
   conductor.emplace(show, scenario, options.seed, plant, recorder.conductor(), &intercom);
 
   int sent = 0;
+  sim::AdviceToFollow advice;
+  std::vector<std::string> replies;
   const auto check_boxes = [&](const control::ControllerApi& desk) {
-    if (desk.ticket() == 0 || intercom.unanswered().empty()) return;
-    sim::BoxRound found = sim::check_boxes(desk, intercom.unanswered(), plant, show, scenario.inventory,
+    if (desk.ticket() == 0 || replies.empty()) return;
+    sim::BoxRound found = sim::check_boxes(desk, replies, plant, show, scenario.inventory,
                                            scenario.duration - (plant.now() - TrueTime{}));
     intercom.hurry();
     intercom.add_switched_off(found.switched_off);
@@ -64,6 +66,7 @@ TrueTime play(const show::Show& show, const physics::Sources& sources, const sho
   while (plant.now() < end) {
     const TrueTime round_due = round == options.box_rounds.end() ? end : TrueTime{} + *round;
     if (plant.now() >= round_due) {
+      replies = advice.in_next_round(intercom.unanswered());
       for (const NodeId controller : plant.controllers()) plant.at_desk(controller, check_boxes);
       ++round;
       continue;

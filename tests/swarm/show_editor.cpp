@@ -36,6 +36,7 @@ ShowEditor::ShowEditor(const show::Show& show) : file_(toml::parse(to_toml(show)
   for (const show::Node& node : show.nodes) {
     if (node.votes()) voters_.insert(node.name);
   }
+  voters_left_ = voters_;
   // Half the crews edit an export, which has ids, and half a file of their own.
   if (show.nodes.size() % 2 == 0) return;
   for (const char* kind : {"switch", "grandmaster", "controller", "device", "stream"}) {
@@ -283,12 +284,16 @@ void ShowEditor::remove_stream(Dice& dice) {
   remove_where("stream", "name", name);
 }
 
-/// A removed voter still counts, so removing one could rightly leave the plant unlocked.
+/// A removed voter still counts, so removing one could rightly leave the plant unlocked. A file with no voter is
+/// refused.
 void ShowEditor::remove_device(Dice& dice) {
   const toml::table& device = any("device", dice);
   const std::string name = text_at(device, "name");
   const auto sends = [&](const toml::node& stream) { return text_at(stream, "from") == name; };
-  if ((is_voter(first_name(device)) && !may_remove_voters_) || std::ranges::all_of(blocks("stream"), sends)) return;
+  if ((is_voter(first_name(device)) && (!may_remove_voters_ || voters_left_.size() == 1)) ||
+      std::ranges::all_of(blocks("stream"), sends))
+    return;
+  voters_left_.erase(first_name(device));
   for (const toml::node& stream : blocks("stream")) {
     if (sends(stream)) remove_where("route", "stream", text_at(stream, "name"));
   }

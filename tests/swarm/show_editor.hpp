@@ -66,6 +66,7 @@ class ShowEditor {
 
   toml::table file_;
   std::set<std::string> voters_;
+  std::set<std::string> voters_left_;  ///< in the file
   bool may_remove_voters_ = false;
   std::set<std::string> just_added_;
   std::vector<std::string> removed_streams_;
