@@ -49,11 +49,11 @@ def present_sample():
 
 
 class Studio:
-    def __init__(self, hall, records=True):
+    def __init__(self, hall, records=True, show=SHOW):
         self.folder, self.pace = hall.folder, hall.pace
         self.long = write_noise(hall.folder / "long.wav", 8, frames=60 * RATE)
         self.short = write_noise(hall.folder / "short.wav", 2, frames=10 * RATE)
-        self.show = as_file(SHOW, hall.folder / "show.toml")
+        self.show = as_file(show, hall.folder / "show.toml")
         hall.add_bridges()
         self.machines = {name: hall.add_machine(name, 3 + n) for n, name in enumerate(("gm", "control", "deck-1", "deck-2", "rec"))}
         self.start(records=records)
@@ -347,6 +347,13 @@ def test_a_take_is_refused_while_no_device_records(tmp_path):
         only_playing.interrupt()
         studio.start_recorder()
         assert len(studio.change("record", "start")["takes"]) == 1
+
+
+def test_a_take_is_refused_if_the_recorder_has_never_been_on(tmp_path):
+    with open_hall(tmp_path) as hall:
+        studio = Studio(hall, records=False, show=SHOW.replace("outputs = 10", "outputs = 10, keeper = false"))
+        studio.pace.wait_for(lambda: "no recorder has been heard;" in (it := studio.ask("record", "start")).stdout + it.stderr, 30)
+        assert studio.state()["takes"] == []
 
 
 def test_a_take_is_refused_once_the_only_recorder_has_died(tmp_path):

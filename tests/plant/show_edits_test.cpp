@@ -1171,6 +1171,10 @@ TEST_F(ShowEdits, ASpareThatWaitsDoesNotLetAnOldStoreRemoveAStreamThatItDoesNotK
     { at = "10.9s", do = "apply-show", file = "click.toml", switched_off = true })");
   EXPECT_THAT(outcomes(run), testing::AllOf(testing::SizeIs(24), testing::Contains(control::Outcome::refused).Times(1)))
       << "it is judged once the crew has said that the keeper amp is off";
+  const auto told = run.facts<evidence::Told>("");
+  const auto refusal = std::ranges::find(told, control::Outcome::refused, [](const auto& it) { return it.outcome; });
+  ASSERT_NE(refusal, told.end());
+  EXPECT_GT(refusal->when, TrueTime{} + 10900ms) << "the spare on amp's cables is not that keeper";
   EXPECT_TRUE(played_throughout(run, "wedge"));
 }
 
