@@ -45,7 +45,7 @@ At least 3,500 `--mixed` nights from 640000000 ran on six builds, and 1,200 plai
 | 640002287 | Checker | A mute of an output that does not exist was answered `superseded`, and held to 100 ms | It is treated as a refusal |
 | 640006400 | Checker | A restore lifted an earlier mute that was still pending, and that was not taken for a cause of `superseded` | It is |
 | 640007209 | Not traced | A restore's patch plays at another box than the checker expects | Open |
-| 640004289, 640005387 | Probably the witness and the checker | See the list of seeds | Open |
+| 640004289, 640005387 | Product, though we first blamed the witness and the checker | A route's stop, and a late notice of a gap | [Mended](narrowing-the-checker.md) |
 
 ### Waiting for a backlog
 

@@ -1,7 +1,7 @@
 # The twelfth review of tests
 
 Model-labelled, and partial. It read the tests and checker rules that changed after the eleventh review, as they stand and not as diffs. It ran nothing, and left out `tests/audit`.
-None of these findings is mended yet.
+[All were then mended](narrowing-the-checker.md).
 
 | Where | Finding | What would do |
 |---|---|---|

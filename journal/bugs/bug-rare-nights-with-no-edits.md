@@ -35,13 +35,12 @@ These were read from a trace of every clock's decisions. Five of the seven had b
 | `--harsh --first 1700200001` | 150 | 0 | 1 |
 | `--stock --voters --sick-leaders --first 1700300001` | 200 | 2 | those 2, and 1 |
 
-The harsh one, 1700200140, is a marked echo of 34 µs. Its first 8 s break `align` on 7 seeds of 80 both before and after. The other, 1700300049, is a false alarm. Both are listed below.
+The harsh one, 1700200140, is a marked echo of 34 µs. Its first 8 s break `align` on 7 seeds of 80 both before and after. The other, 1700300049, was a false alarm, and [is mended](../narrowing-the-checker.md).
 
 ## Open
 
 | Nights | Cause |
 |---|---|
-| 1700300049: `gaps`, the checker's fault | It is misjudged [as 77100112 was](bug-rare-nights-of-wrong-content.md), which no longer shows it. |
 | 6100200: `gaps`, the checker's fault | The route begins 2 ms after its rack first has a time, and reports all its silence. That time is 0.23 s ahead, which probably misleads the checker. |
 | 31410281, 99210063, 99501056: a reported gap at a start | [The wait of 675 ms](bug-rare-nights-of-a-stock-election.md). In the first two, one end was renumbered 11 and 304 ms before the other first had a time. |
 | 1404400239, 1503100421: one packet, reported | In the first the packet began 0.5 ms before its sender had any time, so the checker should not ask for it. In the second it probably came 3 ms before the display had any. |

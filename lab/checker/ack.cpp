@@ -219,12 +219,36 @@ class Claim {
       return &other != &step_ &&
              intersects(between(other.may, std::min(other.request->closed, other.may + 1h) + 1ns), around);
     };
-    const auto is_founded_then = [&](const Lineage::Version* it) {
-      return it->ancestors.empty() && it->led_by && it->led > request_.accepted && it->led < request_.closed;
-    };
-    if (std::ranges::any_of(context_.lineage.all(), is_founded_then)) return false;
     return request_.first_asked == request_.accepted && !intersects(outages_of(context_, box_.node), around) &&
            !intersects(box_.expected.behind(), around) && std::ranges::none_of(rack_.expected.steps(), meddles);
+  }
+
+  /// The show that a controller founded during the wait, or null.
+  const ShowVersion* founded_meanwhile() const {
+    const auto found = std::ranges::find_if(context_.lineage.all(), [&](const Lineage::Version* it) {
+      return it->ancestors.empty() && it->led_by && it->led > request_.accepted && it->led < request_.closed;
+    });
+    return found == context_.lineage.all().end() ? nullptr : &context_.versions.at((*found)->show);
+  }
+
+  bool is_in_a_file(const Feed& feed, const ShowVersion& file) const {
+    const auto is_alike = [&](const Feed& it) {
+      return context_.versions.original_of(it).sounds_like(context_.versions.original_of(feed)) &&
+             intersects(it.outputs(), feed.outputs());
+    };
+    return std::ranges::any_of(file.patch_of(rack_.node).feeds, is_alike);
+  }
+
+  /// A founded show begins a route again in another form, or ends one that does not fit or that only another file has.
+  bool is_ended_by(const ShowVersion& founded, const Spell& spell) const {
+    const auto goes_on_as = [&](const Spell& next) {
+      return &next != &spell && next.started == spell.stopped &&
+             context_.versions.original_of(next.feed) == context_.versions.original_of(spell.feed);
+    };
+    const auto had_it = [&](const ShowVersion* it) { return is_in_a_file(spell.feed, *it); };
+    return std::ranges::any_of(box_.spells, goes_on_as) ||
+           context_.versions.fit(spell.feed, founded, rack_.node).outputs() != spell.feed.outputs() ||
+           (!had_it(&founded) && std::ranges::any_of(versions_during(context_, rack_.node, wait()), had_it));
   }
 
   /// For a change that was acknowledged before true time had come to it, which only a jump of show time explains.
@@ -247,12 +271,13 @@ class Claim {
     const Span around = between(request_.accepted - kMeeting, request_.closed);
     const auto renumbered = [&](const SampleTrack& each) { return intersects(each.renumbered(), around); };
     if (excuse_if(context_.report, "crowded-switch", std::ranges::any_of(context_.sample_clocks, renumbered))) return;
+    const ShowVersion* founded = founded_meanwhile();
     if (request_.settled.at(rack_.node).late) {
       const bool knew_no_time = contains(box_.without_time, (step_.may + kStartUp).ns);
       const bool store_failed = intersects(context_.history.store_outages(), wait());
       const bool on_another_time = context_.on_another_time.contains({&request_, rack_.node});
-      const bool was_away =
-          intersects(out_of_reach(context_, box_.node), between(request_.accepted - kSettled, request_.closed));
+      const bool was_away = founded != nullptr || intersects(out_of_reach(context_, box_.node),
+                                                             between(request_.accepted - kSettled, request_.closed));
       if (!excuse_if(context_.report, "late-for-scene", knew_no_time || store_failed || on_another_time || was_away)) {
         complain("it missed the scene's sample, though nothing kept the controller from it", /*is_overdue=*/true);
       }
@@ -265,6 +290,10 @@ class Claim {
       const bool stops_off = contains(waiting, spell.stopped.ns) && spell.until > spell.from && spell.until != stamp;
       const bool starts_early = contains(waiting, spell.started.ns) && is_new && spell.from < stamp;
       if (!stops_off && !starts_early) continue;
+      if (founded && excuse_if(context_.report, "crowded-switch",
+                               (!stops_off || is_ended_by(*founded, spell)) &&
+                                   (!starts_early || is_in_a_file(spell.feed, *founded))))
+        continue;
       const std::int64_t off = (stops_off ? spell.until : spell.from) - stamp;
       complain(fmt::format("output {} switched {} {} the rest of its scene", spell.feed.first + 1,
                            counted(static_cast<std::uint64_t>(std::abs(off)), "sample"), off < 0 ? "before" : "after"));

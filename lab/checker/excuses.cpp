@@ -211,21 +211,26 @@ bool Excuses::only_renumbering_near(const Delivery& delivery, TrueTime at) {
 
 Spans Excuses::captured(const Delivery& delivery) const {
   Spans packets;
-  if (const auto log = captured_.find(delivery.stream); log != captured_.end()) {
-    // A run is dated at its end, and by then the receiver may be in another life, with another count.
-    const NodeHistory& receiver = context_.history.node(delivery.receiver);
-    const std::optional<std::size_t> judged = receiver.life_at(start_of(delivery.time) + 1s);
-    const TrueTime last = judged ? end_of(receiver.lives[*judged]) - 1ns : TrueTime::never();
-    for (const auto& [at, run] : log->second) {
-      const NodeId cables = context_.sender_at(delivery.stream, at - 1ns);
-      const NodeHistory& sender = context_.history.node(cables);
-      const Duration shift = context_.renumbering_of(delivery.stream, cables, at) -
-                             context_.sample_clocks[delivery.receiver].renumbering_at(std::min(at, last));
+  const auto log = captured_.find(delivery.stream);
+  if (log == captured_.end()) return packets;
+  // The receiver's next life has another count.
+  const NodeHistory& receiver = context_.history.node(delivery.receiver);
+  const std::optional<std::size_t> judged = receiver.life_at(start_of(delivery.time) + 1s);
+  const TrueTime last = judged ? end_of(receiver.lives[*judged]) - 1ns : TrueTime::never();
+  const SampleTrack& count = context_.sample_clocks[delivery.receiver];
+  for (const auto& [at, run] : log->second) {
+    const NodeId cables = context_.sender_at(delivery.stream, at - 1ns);
+    const NodeHistory& sender = context_.history.node(cables);
+    // Another life of the sender may count the same packets, by another time.
+    const std::optional<std::size_t> life = sender.life_at(at - 1ns);
+    const Spans alive(life ? sender.lives[*life] & delivery.time : delivery.time);
+    // A run goes on through a renumbering of either end, and each part of it is placed by the counts of its own time.
+    for (const Span part : alive - count.renumbered() - context_.sample_clocks[cables].renumbered()) {
+      const TrueTime then = end_of(part) - 1ns;
+      const Duration shift =
+          context_.renumbering_of(delivery.stream, cables, then) - count.renumbering_at(std::min(then, last));
       const std::int64_t first = run.first + delivery.cadence.packets_in(shift);
-      // Another life may count the same packets, by another time.
-      const std::optional<std::size_t> life = sender.life_at(at - 1ns);
-      packets +=
-          delivery.stamped_in(Spans(life ? sender.lives[*life] : delivery.time)) & Span{first, first + run.packets};
+      packets += delivery.stamped_in(Spans(part), 1ns) & Span{first, first + run.packets};
     }
   }
   return packets;

@@ -38,18 +38,25 @@ Spans outputs_of(const Request& request, NodeId receiver, const AllowedRoutes& r
   return outputs;
 }
 
-/// The last step of a restore lifts mutes, and an unmute lifts a restore's.
-bool can_undo(control::Setting later, control::Setting earlier) {
+/// The setting that an edit may change, and the value that it gives. A restore's steps are mutes and unmutes.
+std::pair<control::Setting, std::int32_t> effect_of(const evidence::Adjusted& edit) {
   using enum control::Setting;
-  return later == earlier ||
-         ((later == mute || later == restore_ends) && (earlier == mute || earlier == restore_mutes));
+  if (edit.setting == restore_mutes || edit.setting == restore_ends) return {mute, edit.setting == restore_mutes};
+  return {edit.setting, edit.setting == restore_begins ? 0 : edit.value};
 }
 
-bool set_the_same(const Request& one, const Request& other, NodeId receiver) {
+/// Only another value undoes a setting, but any tone ends the one before. A restore leaves a later mute as it is.
+bool can_undo(const evidence::Adjusted& later, const evidence::Adjusted& earlier) {
+  const auto [setting, value] = effect_of(later);
+  return setting == effect_of(earlier).first && earlier.setting != control::Setting::restore_ends &&
+         (setting == control::Setting::tone || value != effect_of(earlier).second);
+}
+
+bool undoes_a_setting(const Request& one, const Request& other, NodeId receiver) {
   if (!one.settings.contains(receiver) || !other.settings.contains(receiver)) return false;
   return std::ranges::any_of(one.settings.at(receiver), [&](const evidence::Adjusted& edit) {
     return std::ranges::any_of(other.settings.at(receiver), [&](const evidence::Adjusted& it) {
-      return can_undo(edit.setting, it.setting) && intersects(checker::outputs_of(it), checker::outputs_of(edit));
+      return can_undo(edit, it) && intersects(checker::outputs_of(it), checker::outputs_of(edit));
     });
   });
 }
@@ -129,7 +136,7 @@ bool was_overtaken(const CheckContext& context, const Rack& rack, const Request&
     if (other.is_apply()) return true;
     if (other.head.deed == Deed::withdraw) return other.head.scene == request.head.request;
     if (!changes_outputs(other)) return other.head.scene == request.head.scene;
-    return (intersects(outputs_of(other, rack.node, routes), outputs) || set_the_same(other, request, rack.node)) &&
+    return (intersects(outputs_of(other, rack.node, routes), outputs) || undoes_a_setting(other, request, rack.node)) &&
            !comes_before(context, rack.node, other, request);
   });
 }

@@ -80,15 +80,6 @@ bool is_in_every_try(const CheckContext& context, const Request& request, NodeId
   });
 }
 
-/// Whether by then the store has been lost, and some device has been out of the show.
-bool may_have_lost_a_removed_table(const CheckContext& context, TrueTime at) {
-  if (std::ranges::none_of(store_losses(context), [&](TrueTime lost) { return lost < at; })) return false;
-  for (NodeId node = 0; node < context.node_count(); ++node) {
-    if (context.is_device(node) && intersects(context.history.node(node).not_in_show, between({}, at))) return true;
-  }
-  return false;
-}
-
 std::set<NodeId> places_on(const CheckContext& context, NodeId cables) {
   std::set<NodeId> places{cables};
   for (const Stay& stay : context.stays) {
@@ -421,10 +412,8 @@ void LevelJudge::judge_haste(const Request& request, NodeId place, const Rack& b
   if (request.reply.outcome == Outcome::superseded && request.settled.empty() && request.ticket_since &&
       std::ranges::any_of(store_losses(context_), ended_its_ticket))
     return;
-  // Nor does a retry start that would be refused, but for an earlier try that a removed receiver may have taken.
-  if (request.reply.outcome == Outcome::superseded && request.settled.empty() &&
-      may_have_lost_a_removed_table(context_, request.accepted))
-    return;
+  // A request that cannot be carried out is `superseded`, in place of `refused`, if an earlier try may have run.
+  if (request.reply.outcome == Outcome::superseded && request.settled.empty() && request.names_missing_outputs) return;
   const NodeId cables = box.node;
   const Span limit = between(request.accepted, request.accepted + kMuteLimit);
   const Span around = between(request.accepted - kSettled, end_of(limit));

@@ -58,7 +58,7 @@ void Requests::hear(const evidence::Record& record) {
                         [&](const evidence::Adjusted& edit) {
                           const bool can_be = edit.receiver < report_.manifest.show.nodes.size() &&
                                               edit.setting <= control::Setting::restore_ends;
-                          if (can_be && edit.channels > 0) return hear(record.at, edit);
+                          if (can_be) return hear(record.at, edit);
                           report_.evidence.add({record.at, "a controller", "took a setting that there cannot be"});
                         },
                         [&](const evidence::KeepsDelays&) { asked_.keeps_delays = true; },
@@ -89,6 +89,10 @@ void Requests::hear(const evidence::Record& record) {
 }
 
 void Requests::hear(TrueTime at, const evidence::Adjusted& edit) {
+  if (edit.channels == 0) {
+    asked_.names_missing_outputs = true;
+    return;
+  }
   if (asked_.head.request != 0) return asked_.settings[edit.receiver].push_back(edit);
   if (edit.setting == control::Setting::mute && edit.value != 0) leaderless_mutes_.emplace_back(at, edit);
 }

@@ -29,6 +29,7 @@ struct Request {
   /// Of a retry: for the receivers of its earlier tries. One that its outcome leaves out may yet have taken it.
   std::map<NodeId, std::vector<evidence::Adjusted>> retried_settings;
   bool keeps_delays = false;
+  bool names_missing_outputs = false;    ///< a mute of it names a receiver or an output that the show lacks
   std::set<NodeId> switched_off;         ///< empty if `asked` says so of all
   std::optional<TrueTime> ticket_since;  ///< when a leader first gave out its ticket. Zero if none of this run did
   std::vector<std::pair<evidence::Edited, evidence::Named>> named;  ///< each edit as the controller read it

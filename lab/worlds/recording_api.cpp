@@ -259,11 +259,16 @@ void RecordingApi::record(control::Edit edit) const {
 }
 
 void RecordingApi::record(const control::OutputEdit& edit) const {
+  bool fits = false;
   for (const show::Node* node : receivers_in(show_, edit.receiver)) {
-    if (!nodes_.contains(node->name)) continue;
-    for (const control::Span span : spans_set_by(edit, node->outputs, {node->first_display, node->displays}))
-      write(evidence::Adjusted{nodes_.at(node->name), span.first, span.count, edit.setting, edit.value, edit.tone});
+    for (const control::Span span : spans_set_by(edit, node->outputs, {node->first_display, node->displays})) {
+      fits |= is_pattern(edit.receiver) || edit.output + edit.channels.value_or(1) <= node->outputs;
+      if (nodes_.contains(node->name))
+        write(evidence::Adjusted{nodes_.at(node->name), span.first, span.count, edit.setting, edit.value, edit.tone});
+    }
   }
+  if (!fits && edit.setting == control::Setting::mute)
+    write(evidence::Adjusted{.channels = 0, .setting = edit.setting});
 }
 
 // The newest is not touched, nor is one that is still open.

@@ -20,6 +20,8 @@ ADDED_AGAIN = [APPLY % (3, "less"), APPLY % (5, "same")]
         pytest.param(580_000_871, id="a-retry-reports-the-receipt-of-a-rack-that-was-added-again"),
         pytest.param(581_001_276, id="a-box-with-a-long-latency-is-released"),
         pytest.param(582_000_143, id="an-old-disk-has-the-scenes-of-a-rack-that-was-added-again"),
+        pytest.param(570_000_188, id="a-founding-restarts-a-route-while-a-scene-waits"),
+        pytest.param(640_002_287, id="a-retried-mute-names-an-output-that-is-gone"),
         pytest.param(640_002_490, id="a-rack-that-has-left-the-show-takes-a-gain"),
         pytest.param(640_006_400, id="a-restore-lifts-a-mute-that-is-still-pending"),
     ],
