@@ -133,7 +133,7 @@ class Bench final : physics::Surroundings, evidence::Sink {
   std::uint64_t sent_ = 0;
   std::vector<Feed> feeds_;
   physics::Sources sources_;
-  physics::FramePool pool_{4'096};
+  fabric::FramePool pool_{4'096};
   physics::Chassis chassis_;
 };
 

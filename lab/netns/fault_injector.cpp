@@ -7,9 +7,10 @@
 #include <mutex>
 #include <thread>
 
+#include "fabric/transmitter.hpp"
 #include "netns/frame_socket.hpp"
 #include "os/scheduling.hpp"
-#include "physics/transmitter.hpp"
+#include "physics/cable.hpp"
 
 namespace corvane::netns {
 namespace {
@@ -28,14 +29,6 @@ constexpr Duration kLongestWait = 10ms;
 /// A frame that arrives wakes its worker at once. Those that a fault holds may leave this much later than they are due.
 constexpr Duration kShortestWait = 200us;
 
-const show::Link& link_at(const show::Show& show, show::LinkEnd end) {
-  return show.links[show.nodes[end.node].ports[end.port]];
-}
-
-show::Direction direction_from(const show::Show& show, show::LinkEnd end) {
-  return link_at(show, end).upper.node == end.node ? show::Direction::down : show::Direction::up;
-}
-
 /// What the ports of one worker share.
 struct Shared {
   const show::Show& show;
@@ -44,7 +37,7 @@ struct Shared {
   RunClock clock;
   FrameSocket ip;
   FrameSocket arp;
-  physics::FramePool frames{0};
+  fabric::FramePool frames{0};
   std::vector<FaultInjector::Harm> harms{};
 };
 
@@ -56,17 +49,18 @@ class FaultyPort final : physics::Surroundings, evidence::Sink {
         end_(end),
         witness_(*this, shared.clock.now()),
         backplane_{shared.show, shared.sources, *this, witness_, shared.frames, physics::Stamps::kernel},
-        transmitter_(backplane_, link_at(shared.show, end), direction_from(shared.show, end), false, no_stamps_) {
+        cable_(backplane_, end, false),
+        transmitter_(end.port, fabric::spec_of(shared.show, end), cable_, shared.frames, no_stamps_) {
     transmitter_.set_carrier(true);
   }
   ~FaultyPort() override { transmitter_.abandon_queue(); }
 
   void begin(const physics::BeginLinkFault& fault, Random random) {
-    transmitter_.begin_fault(fault, random, shared_.clock.now());
+    cable_.begin_fault(fault, random, shared_.clock.now());
     faults_[fault.id] = fault.traffic;
   }
   void end(evidence::FaultId fault) {
-    transmitter_.end_fault(fault);
+    cable_.end_fault(fault);
     faults_.erase(fault);
   }
 
@@ -101,8 +95,9 @@ class FaultyPort final : physics::Surroundings, evidence::Sink {
   show::LinkEnd end_;
   recording::Witness witness_;
   physics::Backplane backplane_;
-  physics::TimedQueue<physics::DepartureStamp> no_stamps_;
-  physics::Transmitter transmitter_;
+  fabric::TimedQueue<fabric::DepartureStamp> no_stamps_;
+  physics::Cable cable_;
+  fabric::Transmitter transmitter_;
   std::map<evidence::FaultId, show::TrafficSet> faults_;
 };
 

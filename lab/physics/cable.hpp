@@ -1,8 +1,10 @@
-// The outgoing half of one cable: its length, its faults, and the record of the media that they harmed.
+// The outgoing half of one cable: its length, its faults and floods, and the record of the media that they harmed.
 #pragma once
 
 #include <map>
+#include <vector>
 
+#include "fabric/line.hpp"
 #include "physics/link_faults.hpp"
 #include "physics/sources.hpp"
 #include "physics/surroundings.hpp"
@@ -17,36 +19,46 @@ struct Backplane {
   const Sources& sources;
   Surroundings& world;
   recording::Witness& witness;
-  FramePool& frames;
+  fabric::FramePool& frames;
   Stamps stamps;
 };
 
 /// How long a bit takes from one end of `link` to the other.
 Duration propagation(const show::Link& link, show::Direction direction);
 
-class Cable {
+class Cable final : public fabric::Line {
  public:
-  Cable(const Backplane& backplane, PortId port, Duration propagation, bool tapped)
-      : backplane_(backplane), propagation_(propagation), port_(port), tapped_(tapped) {}
+  /// The half that leaves `end`.
+  Cable(const Backplane& backplane, show::LinkEnd end, bool tapped);
 
-  LinkFaults& faults() { return faults_; }
-  FramePool& frames() const { return backplane_.frames; }
+  void begin_fault(const BeginLinkFault& order, Random random, TrueTime now);
+  void end_fault(evidence::FaultId id);
 
-  /// `leaves` is when the frame's first bit enters the cable.
-  void send(Frame&& frame, TrueTime leaves, std::uint32_t tag) {
+  void send(fabric::Frame&& frame, TrueTime leaves, std::uint32_t tag) override {
     if (!faults_.empty()) return send_through_faults(std::move(frame), leaves, tag);
     carry({std::move(frame), leaves + propagation_, tag, propagation_});
   }
-
-  /// Frames that a fault delays for long wait here, so that the far end's inbox stays short.
-  TrueTime next_release() const { return held_.empty() ? TrueTime::never() : held_.begin()->first; }
-  void release(TrueTime horizon);
+  bool stamps_departures() const override { return backplane_.stamps == Stamps::kernel; }
 
   /// Does nothing unless `frame` is a packet of one of the show's streams.
-  void record(const Frame& frame, evidence::Harm harm, Duration delay = {});
+  void record(const fabric::Frame& frame, evidence::Harm harm, Duration delay) override;
+
+  /// Frames that a fault delays for long wait here, so that the far end's inbox stays short.
+  void release(TrueTime horizon) override;
+  Junk take_junk() override;
 
  private:
-  void send_through_faults(Frame frame, TrueTime leaves, std::uint32_t tag);
+  struct Flood {
+    evidence::FaultId id;
+    wire::Traffic traffic;
+    std::uint32_t burst_frames;
+    double mean_interval_s;
+    Random random;
+    TrueTime next;
+  };
+
+  void find_next_junk();
+  void send_through_faults(fabric::Frame frame, TrueTime leaves, std::uint32_t tag);
   void carry_later(Departure departure);
   void carry(Departure&& departure) {
     if (tapped_) backplane_.world.tap(port_, departure.arrives, departure.frame.bytes());
@@ -59,6 +71,8 @@ class Cable {
   bool tapped_;
   LinkFaults faults_;
   std::multimap<TrueTime, Departure> held_;
+  std::uint64_t bits_per_second_;
+  std::vector<Flood> floods_;
 };
 
 }  // namespace corvane::physics

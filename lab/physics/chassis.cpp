@@ -17,7 +17,7 @@ Random draws_for(const ChassisSpec& spec, Draw purpose) {
 }  // namespace
 
 Chassis::Chassis(const show::Show& show, const Sources& sources, const ChassisSpec& spec, Surroundings& world,
-                 evidence::Sink& evidence, FramePool& frames)
+                 evidence::Sink& evidence, fabric::FramePool& frames)
     : spec_(spec),
       witness_(evidence, spec.power_up.at),
       backplane_{show, sources, world, witness_, frames, spec.stamps},
@@ -46,7 +46,7 @@ Chassis::Chassis(const show::Show& show, const Sources& sources, const ChassisSp
 void Chassis::obey(const Order& order, TrueTime now) {
   if (now > witness_.now()) clock_.move_to(now);
   std::visit(Overloaded{
-                 [&](const SetCarrier& carrier) { ports_.set_carrier(carrier); },
+                 [&](const SetCarrier& carrier) { ports().set_carrier(carrier.port, carrier.up); },
                  [&](const BeginLinkFault& fault) {
                    ports_.begin_fault(fault, draws_for(spec_, Draw::link_fault).fork(fault.id));
                  },
@@ -72,21 +72,21 @@ void Chassis::edit_keys(const EditKeys& edit) {
 }
 
 TrueTime Chassis::turn(TrueTime now, TrueTime horizon) {
-  ports_.offer_from(now - kLongestLag, now, now - kMissedItsMoment);
+  ports().offer_from(now - kLongestLag, now, now - fabric::kMissedItsMoment);
   do {
-    deliver(ports_.all(), now);
+    deliver(ports().all(), now);
     run();
-    ports_.transmit(ports_.all(), horizon);
-  } while (ports_.next_stamp() <= now);  // so that a Follow_Up leaves in the same turn as its Sync
-  return std::min(next_turn(), ports_.next_transmission());
+    ports().transmit(ports().all(), horizon);
+  } while (ports().next_stamp() <= now);  // so that a Follow_Up leaves in the same turn as its Sync
+  return std::min(next_turn(), ports().next_transmission());
 }
 
 bool Chassis::deliver_in_place(PortId port, Bytes frame, TrueTime arrives, TrueTime now) {
-  const TrueTime due = ports_.inbox(port).due(frame.size(), arrives);
+  const TrueTime due = ports().inbox(port).due(frame.size(), arrives);
   if (due > now || !wire::is_media(wire::classify(frame))) return false;
   if (now > witness_.now()) clock_.move_to(now);
-  ports_.offer_from(witness_.now(), witness_.now());
-  ports_.deliver_in_place(*node_, port, frame, arrives, due);
+  ports().offer_from(witness_.now(), witness_.now());
+  ports().deliver_in_place(*node_, port, frame, arrives, due);
   return true;
 }
 
@@ -121,7 +121,7 @@ void Chassis::settle(TrueTime now) {
   if (now > witness_.now()) clock_.move_to(now);
   clock_.write_reading();
   ports_.write_counters();
-  ports_.abandon_queues();
+  ports().abandon_queues();
 }
 
 void Chassis::finish(TrueTime now) {

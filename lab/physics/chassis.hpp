@@ -5,7 +5,7 @@
 #include <memory>
 #include <vector>
 
-#include "physics/port_bank.hpp"
+#include "physics/modelled_ports.hpp"
 #include "physics/steered_clock.hpp"
 #include "platform/platform.hpp"
 #include "recording/converters.hpp"
@@ -31,10 +31,11 @@ class Chassis final : private recording::WordClock {
  public:
   /// Writes the Boot record. Everything passed by reference outlives the chassis.
   Chassis(const show::Show& show, const Sources& sources, const ChassisSpec& spec, Surroundings& world,
-          evidence::Sink& evidence, FramePool& frames);
+          evidence::Sink& evidence, fabric::FramePool& frames);
 
   const platform::Platform& platform() const { return platform_; }
-  PortBank& ports() { return ports_; }
+  fabric::PortBank& ports() { return ports_.bank(); }
+  void witness_arrivals() { ports_.witness_arrivals(); }
   recording::Converters& converters() { return converters_; }
   void seat(std::unique_ptr<platform::Node> node) { node_ = std::move(node); }
 
@@ -43,8 +44,8 @@ class Chassis final : private recording::WordClock {
 
   /// In any order. A frame that is early is held until it is due; a late one is stamped from the oscillator's past.
   /// With kernel stamps, `arrives` is the kernel's stamp. Returns when the frame will be wholly in, and wants a turn.
-  TrueTime receive(PortId port, Frame frame, TrueTime arrives) {
-    return ports_.inbox(port).receive(std::move(frame), arrives);
+  TrueTime receive(PortId port, fabric::Frame frame, TrueTime arrives) {
+    return ports_.bank().inbox(port).receive(std::move(frame), arrives);
   }
 
   /// Instead, for a node that passes nothing on: gives it media that is in by `now` at once, with no copy. False, with
@@ -53,7 +54,7 @@ class Chassis final : private recording::WordClock {
 
   /// With kernel stamps: when the datagram of a tagged Departure really left.
   void stamp_departure(PortId port, std::uint32_t tag, TrueTime departed) {
-    ports_.stamp_departure({departed, port, tag});
+    ports_.bank().stamp_departure({departed, port, tag});
   }
 
   /// Gives the node what is in by `now`, runs it, and carries off every frame that starts to leave by `horizon`.
@@ -75,9 +76,9 @@ class Chassis final : private recording::WordClock {
   void finish(TrueTime now);
 
   // The steps of a turn, which the sim takes in an order of its own. ports() has the rest.
-  void deliver(PortRange from, TrueTime now) {
+  void deliver(fabric::PortRange from, TrueTime now) {
     if (now > witness_.now()) clock_.move_to(now);
-    ports_.deliver(*node_, from, now);
+    ports_.bank().deliver(*node_, from, now);
   }
   void run() {
     if (now() >= wake_ || now() >= counters_due_ || !node_->is_at_ease()) run_node();
@@ -88,8 +89,8 @@ class Chassis final : private recording::WordClock {
 
   /// An instant near now at which its clock reads a whole multiple of `period`. Time zero, if it is not set.
   TrueTime next_beat(Duration period) const;
-  TrueTime next_transmission() const { return ports_.next_transmission(); }
-  TrueTime next_turn() const { return std::min(std::min(wake_, clock_.reading_due()), ports_.next_delivery()); }
+  TrueTime next_transmission() const { return ports_.bank().next_transmission(); }
+  TrueTime next_turn() const { return std::min(std::min(wake_, clock_.reading_due()), ports_.bank().next_delivery()); }
 
  private:
   Tick tick() override;
@@ -102,7 +103,7 @@ class Chassis final : private recording::WordClock {
   Oscillator oscillator_;
   Gnss gnss_;
   SteeredClock clock_;
-  PortBank ports_;
+  ModelledPorts ports_;
   recording::Converters converters_;
   recording::StatusRecorder status_recorder_;
   platform::Panel panel_;

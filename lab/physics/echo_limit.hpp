@@ -9,15 +9,15 @@
 #include <array>
 
 #include "evidence/true_time.hpp"
-#include "physics/frame.hpp"
+#include "fabric/frame.hpp"
 
 namespace corvane::physics {
 
 class EchoLimit {
  public:
   /// How many of `wanted` further copies the cable may make of `frame`. A frame is known by its headers.
-  std::size_t allow(const Frame& frame, std::size_t wanted, TrueTime now) {
-    const std::uint64_t digest = XXH3_64bits(frame.outline().data(), std::min(frame.size(), kOutlineBytes));
+  std::size_t allow(const fabric::Frame& frame, std::size_t wanted, TrueTime now) {
+    const std::uint64_t digest = XXH3_64bits(frame.outline().data(), std::min(frame.size(), fabric::kOutlineBytes));
     Tally& tally = tallies_[digest % tallies_.size()];
     if (tally.digest != digest || now - tally.since >= kMemory) tally = {digest, now};
     const std::size_t allowed = std::min(wanted, kMostCopies - tally.copies);

@@ -12,13 +12,13 @@ namespace {
 /// Long enough for the first copy to be wholly in, at any line rate that a show may use.
 constexpr Duration kDuplicateAfter = 15us;
 
-std::optional<std::uint16_t> rtp_sequence(const Frame& frame) {
+std::optional<std::uint16_t> rtp_sequence(const fabric::Frame& frame) {
   const auto datagram = wire::peek_udp(frame.outline());
   if (!frame.is_media() || !datagram || datagram->payload.size() < 4) return {};
   return load_be<std::uint16_t>(&datagram->payload[2]);
 }
 
-bool covers(show::TrafficSet traffic, const Frame& frame) {
+bool covers(show::TrafficSet traffic, const fabric::Frame& frame) {
   if (!traffic.has(frame.traffic())) return false;
   if (traffic != show::TrafficSet::timing_except_announce()) return true;
   const auto datagram = wire::peek_udp(frame.bytes());
@@ -37,7 +37,7 @@ void LinkFaults::end(evidence::FaultId id) {
   std::erase_if(faults_, [id](const Fault& fault) { return fault.order.id == id; });
 }
 
-Fate LinkFaults::judge(const Frame& frame, TrueTime leaves) {
+Fate LinkFaults::judge(const fabric::Frame& frame, TrueTime leaves) {
   Fate fate;
   for (Fault& fault : faults_) {
     if (covers(fault.order.traffic, frame)) fault.act(frame, std::max(0ns, leaves - fault.order.since), fate);
@@ -48,7 +48,7 @@ Fate LinkFaults::judge(const Frame& frame, TrueTime leaves) {
   return fate;
 }
 
-void LinkFaults::Fault::act(const Frame& frame, Duration age, Fate& fate) {
+void LinkFaults::Fault::act(const fabric::Frame& frame, Duration age, Fate& fate) {
   std::visit(Overloaded{
                  [&](const show::Cut&) { fate.dropped = true; },
                  [&](const show::Flap& flap) { fate.dropped |= age % (flap.down + flap.up) < flap.down; },
@@ -83,7 +83,7 @@ bool LinkFaults::Fault::loses(const show::RandomLoss& loss) {
 
 // The Internet checksums stand in for the frame check sequence, and two opposite flips on two cables could cancel in
 // them, as they never would in a CRC that each hop checks. So a bit is only ever set.
-Frame corrupted(const Frame& frame, std::uint64_t where, FramePool& pool) {
+fabric::Frame corrupted(const fabric::Frame& frame, std::uint64_t where, fabric::FramePool& pool) {
   const Bytes sound = frame.bytes();
   if (sound.empty()) return frame;
   wire::FrameBuffer buffer;

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "base/random.hpp"
+#include "fabric/frame_pool.hpp"
 #include "physics/echo_limit.hpp"
-#include "physics/frame_pool.hpp"
 #include "physics/orders.hpp"
 
 namespace corvane::physics {
@@ -28,7 +28,7 @@ class LinkFaults {
   void end(evidence::FaultId id);
 
   bool empty() const { return faults_.empty(); }
-  Fate judge(const Frame& frame, TrueTime leaves);
+  Fate judge(const fabric::Frame& frame, TrueTime leaves);
 
  private:
   struct Fault {
@@ -37,7 +37,7 @@ class LinkFaults {
     std::uint64_t frames = 0;
     bool in_burst = false;
 
-    void act(const Frame& frame, Duration age, Fate& fate);
+    void act(const fabric::Frame& frame, Duration age, Fate& fate);
     bool loses(const show::RandomLoss& loss);
   };
 
@@ -46,6 +46,6 @@ class LinkFaults {
 };
 
 /// A copy of `frame` with one bit wrong.
-Frame corrupted(const Frame& frame, std::uint64_t where, FramePool& pool);
+fabric::Frame corrupted(const fabric::Frame& frame, std::uint64_t where, fabric::FramePool& pool);
 
 }  // namespace corvane::physics

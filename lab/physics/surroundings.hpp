@@ -5,7 +5,7 @@
 
 #include "control/keyring.hpp"
 #include "evidence/records.hpp"
-#include "physics/frame.hpp"
+#include "fabric/frame.hpp"
 #include "platform/disk.hpp"
 
 namespace corvane::physics {
@@ -18,7 +18,7 @@ enum class Stamps : std::uint8_t {
 
 /// A frame for the far end of a cable.
 struct Departure {
-  Frame frame;
+  fabric::Frame frame;
   TrueTime arrives;       ///< of its first bit. Faults can put this far ahead, and out of order
   std::uint32_t tag = 0;  ///< only with kernel stamps: if not zero, the world owes the chassis a stamp_departure()
   Duration on_cable{};    ///< by its length and by faults. It comes off a kernel's departure stamp

@@ -7,8 +7,8 @@
 
 namespace corvane::rig {
 
-using physics::FrameRef;
-using physics::kOutlineBytes;
+using fabric::FrameRef;
+using fabric::kOutlineBytes;
 
 FrameStore::FrameStore(MutableBytes memory, Bays own, Duration keep)
     : space_(memory.first(memory.size() / footprint(1) * kBayBytes)),

@@ -5,7 +5,7 @@
 #include <span>
 
 #include "evidence/true_time.hpp"
-#include "physics/frame_ref.hpp"
+#include "fabric/frame_ref.hpp"
 
 namespace corvane::rig {
 
@@ -17,7 +17,7 @@ struct Bays {
 
 /// Nobody holds anything in it, so any process may be killed or frozen at any instant. A bay is used again when its
 /// frames are too old to play. A reader copies first and then checks that it was not, so it cannot be misled.
-class FrameStore final : public physics::FrameRefResolver {
+class FrameStore final : public fabric::FrameRefResolver {
  public:
   static constexpr std::size_t kBayBytes = 256 << 10;
 
@@ -27,11 +27,11 @@ class FrameStore final : public physics::FrameRefResolver {
   FrameStore(MutableBytes memory, Bays own, Duration keep);
 
   /// No docket if all its own bays hold frames that must still be kept.
-  physics::FrameRef leave(Bytes frame, TrueTime now);
+  fabric::FrameRef leave(Bytes frame, TrueTime now);
 
   /// For a frame that will soon be redeemed.
-  void prefetch(physics::FrameRef docket, std::size_t size) const;
-  bool redeem(physics::FrameRef docket, MutableBytes frame) const override;
+  void prefetch(fabric::FrameRef docket, std::size_t size) const;
+  bool redeem(fabric::FrameRef docket, MutableBytes frame) const override;
 
  private:
   static constexpr std::size_t kLineBytes = 64;

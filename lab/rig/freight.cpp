@@ -5,7 +5,7 @@
 namespace corvane::rig {
 namespace {
 
-constexpr std::size_t kShortestWorthLeaving = 2 * physics::kOutlineBytes;
+constexpr std::size_t kShortestWorthLeaving = 2 * fabric::kOutlineBytes;
 constexpr std::uint16_t kLowestMediaPort = 1024;
 constexpr std::uint8_t kBareRtp = 0x80;
 
@@ -28,21 +28,21 @@ Freight::Freight(const FreightPlan& plan, Duration stale)
   memory_.touch(plan.bays.first * FrameStore::kBayBytes, plan.bays.count * FrameStore::kBayBytes);
 }
 
-physics::Frame Freight::receive(physics::FramePool& pool, PortId port, Bytes frame, TrueTime now) {
-  const physics::FrameRef docket =
-      plan_.trunks[port] == 0 && may_be_left(frame) ? depot_.leave(frame, now) : physics::FrameRef{};
-  return docket ? pool.copy_outline(frame.first(physics::kOutlineBytes), docket, depot_) : pool.copy(frame);
+fabric::Frame Freight::receive(fabric::FramePool& pool, PortId port, Bytes frame, TrueTime now) {
+  const fabric::FrameRef docket =
+      plan_.trunks[port] == 0 && may_be_left(frame) ? depot_.leave(frame, now) : fabric::FrameRef{};
+  return docket ? pool.copy_outline(frame.first(fabric::kOutlineBytes), docket, depot_) : pool.copy(frame);
 }
 
-physics::Frame Freight::receive(physics::FramePool& pool, Bytes outline, physics::FrameRef docket) const {
-  physics::Frame frame = pool.copy_outline(outline, docket, depot_);
+fabric::Frame Freight::receive(fabric::FramePool& pool, Bytes outline, fabric::FrameRef docket) const {
+  fabric::Frame frame = pool.copy_outline(outline, docket, depot_);
   if (plan_.delivers) depot_.prefetch(docket, frame.size());
   return frame;
 }
 
-bool Freight::send(Cables& cables, PortId port, const physics::Frame& frame, TrueTime arrival, TrueTime now) const {
+bool Freight::send(Cables& cables, PortId port, const fabric::Frame& frame, TrueTime arrival, TrueTime now) const {
   if (frame.docket() && plan_.trunks[port] != 0) {
-    cables.send_docket(port, frame.outline().first(physics::kOutlineBytes), frame.docket(), arrival);
+    cables.send_docket(port, frame.outline().first(fabric::kOutlineBytes), frame.docket(), arrival);
     return true;
   }
   const Bytes whole = frame.bytes();

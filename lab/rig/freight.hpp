@@ -3,8 +3,8 @@
 
 #include <vector>
 
+#include "fabric/frame_pool.hpp"
 #include "os/shared_memory.hpp"
-#include "physics/frame_pool.hpp"
 #include "rig/cables.hpp"
 #include "rig/frame_store.hpp"
 
@@ -26,11 +26,11 @@ class Freight {
   static Duration keep_for(Duration stale) { return stale + 50ms; }
 
   /// Media that enters the network here is checked and left in the depot.
-  physics::Frame receive(physics::FramePool& pool, PortId port, Bytes frame, TrueTime now);
-  physics::Frame receive(physics::FramePool& pool, Bytes outline, physics::FrameRef docket) const;
+  fabric::Frame receive(fabric::FramePool& pool, PortId port, Bytes frame, TrueTime now);
+  fabric::Frame receive(fabric::FramePool& pool, Bytes outline, fabric::FrameRef docket) const;
 
   /// False if it had to drop a frame that someone might yet have used.
-  bool send(Cables& cables, PortId port, const physics::Frame& frame, TrueTime arrival, TrueTime now) const;
+  bool send(Cables& cables, PortId port, const fabric::Frame& frame, TrueTime arrival, TrueTime now) const;
 
  private:
   const FreightPlan& plan_;

@@ -36,7 +36,7 @@ class MemoryCables final : public Cables {
   explicit MemoryCables(const std::vector<RingPair>& ports);
 
   void send(PortId port, Bytes frame, TrueTime arrival) override;
-  void send_docket(PortId port, Bytes outline, physics::FrameRef docket, TrueTime arrival) override {
+  void send_docket(PortId port, Bytes outline, fabric::FrameRef docket, TrueTime arrival) override {
     out_[port].write({arrival, docket}, outline);
   }
   std::optional<TrueTime> send_stamped(PortId, Bytes) override { return std::nullopt; }  // no kernel sees a ring
@@ -51,7 +51,7 @@ class MemoryCables final : public Cables {
   /// Goes before each frame, or before its outline if there is a docket.
   struct Waybill {
     TrueTime arrival;
-    physics::FrameRef docket;
+    fabric::FrameRef docket;
   };
 
   /// One direction of one cable. Where a backlog can be long, PTP has a lane of its own, as it has a queue of its own

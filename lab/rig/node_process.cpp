@@ -181,7 +181,7 @@ struct Kit {
   std::optional<Lockstep> lockstep;
   std::unique_ptr<Cables> cables;  ///< those with kernel stamps must wait for the epoch
   std::optional<Freight> freight;
-  physics::FramePool frames;
+  fabric::FramePool frames;
   WakeChain chain;
   Blob spare_heap;  ///< freed before the first turn, so that starting its routes takes no page faults
 };
@@ -215,7 +215,7 @@ class Life final : physics::Surroundings, FrameSink {
         spare_heap_(kit.spare_heap),
         chassis_(show, sources, measured_spec(show, briefing, start.power_up), *this, evidence_, frames_) {
     chassis_.ports().reserve(briefing.frames / chassis_.ports().count());
-    if (lockstep_ && is_device_) chassis_.ports().witness_arrivals();
+    if (lockstep_ && is_device_) chassis_.witness_arrivals();
     if (briefing.timing_slots) timing_ = std::make_unique<TimingBatch>(*briefing.timing_slots);
     const show::Node& node = show.nodes[briefing.node];
     control::ControllerApi* desk = nullptr;
@@ -424,7 +424,7 @@ class Life final : physics::Surroundings, FrameSink {
       return timing_->add(port, frames_.copy(bytes), arrival, chassis_);
     chassis_.receive(port, freight_ ? freight_->receive(frames_, port, bytes, now_) : frames_.copy(bytes), arrival);
   }
-  void arrive_by_docket(PortId port, Bytes outline, physics::FrameRef docket, TrueTime arrival) override {
+  void arrive_by_docket(PortId port, Bytes outline, fabric::FrameRef docket, TrueTime arrival) override {
     chassis_.receive(port, freight_->receive(frames_, outline, docket), arrival);
   }
 
@@ -487,7 +487,7 @@ class Life final : physics::Surroundings, FrameSink {
   RecordWriter evidence_;
   std::unique_ptr<Cables> cables_;
   std::optional<Freight>& freight_;
-  physics::FramePool& frames_;
+  fabric::FramePool& frames_;
   std::unique_ptr<platform::Disk> disk_;
   std::optional<PacedDisk> paced_disk_;
   std::unique_ptr<platform::Disk> link_disk_;

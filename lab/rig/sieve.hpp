@@ -36,7 +36,7 @@ class Sieve final : FrameSink {
   void arrive(PortId port, Bytes frame, TrueTime arrival) override {
     if (keeps(frame, arrival)) node_.arrive(port, frame, arrival);
   }
-  void arrive_by_docket(PortId port, Bytes outline, physics::FrameRef docket, TrueTime arrival) override {
+  void arrive_by_docket(PortId port, Bytes outline, fabric::FrameRef docket, TrueTime arrival) override {
     if (keeps(outline, arrival)) node_.arrive_by_docket(port, outline, docket, arrival);
   }
 

@@ -13,7 +13,7 @@ class SplitCables final : public Cables {
       : rings_(rings), sockets_(std::move(wiring), clocks) {}
 
   void send(PortId port, Bytes frame, TrueTime arrival) override { rings_.send(port, frame, arrival); }
-  void send_docket(PortId port, Bytes outline, physics::FrameRef docket, TrueTime arrival) override {
+  void send_docket(PortId port, Bytes outline, fabric::FrameRef docket, TrueTime arrival) override {
     rings_.send_docket(port, outline, docket, arrival);
   }
   std::optional<TrueTime> send_stamped(PortId port, Bytes frame) override { return sockets_.send_stamped(port, frame); }

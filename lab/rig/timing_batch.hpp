@@ -4,7 +4,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "base/ids.hpp"
-#include "physics/frame.hpp"
+#include "fabric/frame.hpp"
 #include "rig/timetable.hpp"
 
 namespace corvane::rig {
@@ -16,7 +16,7 @@ class TimingBatch {
   explicit TimingBatch(const Timetable& slots) : slots_(slots) {}
 
   /// `receiver.receive(port, frame, arrival)` is given the frames in the order in which they were added.
-  void add(PortId port, physics::Frame frame, TrueTime arrival, auto& receiver) {
+  void add(PortId port, fabric::Frame frame, TrueTime arrival, auto& receiver) {
     if (held_.size() == kMostHeld) release(receiver);
     held_.push_back({port, std::move(frame), arrival});
   }
@@ -32,7 +32,7 @@ class TimingBatch {
 
   struct Held {
     PortId port;
-    physics::Frame frame;
+    fabric::Frame frame;
     TrueTime arrival;
   };
 

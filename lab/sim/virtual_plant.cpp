@@ -124,7 +124,7 @@ template <class Job>
 void VirtualPlant::for_each_share(Job job) {
   if (shares_.size() == 1) return job(shares_[0]);
   workers_.run([&](unsigned thread) {
-    physics::LateCounts counts;
+    fabric::LateCounts counts;
     job(shares_[thread]);
   });
 }
@@ -158,7 +158,7 @@ TrueTime VirtualPlant::window_end() const {
 }
 
 void VirtualPlant::send_from_host(NodeId host) {
-  physics::PortBank& ports = berths_[host]->chassis->ports();
+  fabric::PortBank& ports = berths_[host]->chassis->ports();
   ports.transmit(ports.all(), until_);
 }
 
@@ -222,7 +222,7 @@ void VirtualPlant::power_on(NodeId node, const physics::PowerUp& power_up) {
   physics::Chassis& chassis =
       berth.chassis.emplace(show_, sources_, chassis_spec(show_, options_, node, power_up), berth, berth, berth.frames);
   chassis.ports().offer_from(now_, now_);
-  if (show_.nodes[node].role == show::Role::device) chassis.ports().witness_arrivals();
+  if (show_.nodes[node].role == show::Role::device) chassis.witness_arrivals();
   control::ControllerApi* desk = nullptr;
   chassis.seat(boot.file == &show_ ? options_.assemble(show_, node, chassis.platform(), chassis.ports(), &desk)
                                    : boot_node(show_, node, wired_to(chassis.converters(), boot, inventory_),

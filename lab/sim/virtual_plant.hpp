@@ -51,7 +51,7 @@ class VirtualPlant final : public Plant {
  private:
   /// Where a port's cable goes. It spares a frame the look at the far node, which another core keeps writing.
   struct Lead {
-    physics::Inbox* inbox = nullptr;    ///< while that node has power
+    fabric::Inbox* inbox = nullptr;     ///< while that node has power
     std::atomic<bool>* mail = nullptr;  ///< unless it is frozen
     show::LinkEnd far_end;
   };
@@ -76,7 +76,7 @@ class VirtualPlant final : public Plant {
     PortId uplinks = 0;  ///< of a switch: one, or none at the root
     bool sends_audio = false;
     bool frozen = false;
-    physics::FramePool frames;
+    fabric::FramePool frames;
     physics::Medium medium;
     std::optional<physics::ModelledDisk> mounted;
     physics::Medium link_medium;

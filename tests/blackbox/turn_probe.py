@@ -71,15 +71,15 @@ class Rules:
 
 
 # Control runs on the media thread, and may allocate. Nothing that a media packet sets off may.
-CONTROL = r"src/(control|timing|show)/|src/platform/joins|src/fabric/(?!switch|host_stack)|lab/scenario/|src/nodes/(status_reporter|route_|announcer|timekeeper|link_store|shared_disk|address_book)|ManagedHost::(follow|on_beacon)"
+CONTROL = r"src/(control|timing|show)/|src/platform/joins|src/fabric/(multicast|querier|subscriber|stations|transparent_clock|igmp_link|egress_queue|port_guard)|lab/scenario/|src/nodes/(status_reporter|route_|announcer|timekeeper|link_store|shared_disk|address_book)|ManagedHost::(follow|on_beacon)"
 CONTROL += r"|src/media/receiver|Device::(follow_|publish_senders|run_herald)"
 CONTROL += r"|src/nodes/(notice|latest_state_|file_place_check)|ManagedHost::(on_notice|keep_latest_states|tell)"
 MEDIA = r"Player::(on_datagram|run)|MediaEngine::(run|play)|Switch::forward_multicast"
 
 # A modelled port's queue grows to hold a backlog, and its list of flows to hold them all.
 # The frame pool may grow only for a long delay or a long freeze.
-QUEUES = r"lab/physics/(timed_queue|arrivals)"
-FAULT_MODELS = r"lab/physics/(cable.cpp|link_faults|frame_pool)|Chassis::obey"
+QUEUES = r"src/fabric/timed_queue|lab/physics/arrivals"
+FAULT_MODELS = r"lab/physics/(cable.cpp|link_faults)|src/fabric/frame_pool|Chassis::obey"
 
 RIG = Rules(
     wait="futex",

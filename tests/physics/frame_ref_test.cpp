@@ -4,16 +4,18 @@
 namespace corvane::physics {
 namespace {
 
-class Docketed : public OneCable, FrameRefResolver {
+class Docketed : public OneCable, fabric::FrameRefResolver {
  protected:
   void SetUp() override {
     power_up();
     chassis_->seat(std::make_unique<Repeater>(chassis_->ports()));
   }
 
-  void pass_on() { chassis_->receive(0, pool_.copy_outline(whole_.bytes().first(kOutlineBytes), {0, 1}, *this), now_); }
+  void pass_on() {
+    chassis_->receive(0, pool_.copy_outline(whole_.bytes().first(fabric::kOutlineBytes), {0, 1}, *this), now_);
+  }
 
-  Frame whole_ = frame_of(3, wire::Traffic::audio);
+  fabric::Frame whole_ = frame_of(3, wire::Traffic::audio);
   bool expired_ = false;
 
  private:
@@ -27,8 +29,8 @@ class Docketed : public OneCable, FrameRefResolver {
     platform::Ports& ports;
   };
 
-  bool redeem(FrameRef, MutableBytes frame) const override {
-    copy_bytes(whole_.bytes().subspan(kOutlineBytes), &frame[kOutlineBytes]);
+  bool redeem(fabric::FrameRef, MutableBytes frame) const override {
+    copy_bytes(whole_.bytes().subspan(fabric::kOutlineBytes), &frame[fabric::kOutlineBytes]);
     return !expired_;
   }
 };

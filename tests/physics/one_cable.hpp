@@ -20,7 +20,7 @@ class OneCable : public testing::Test, private Surroundings, private evidence::S
   static constexpr Duration kPropagation = 9801ns;
 
   struct Carried {
-    Frame frame;
+    fabric::Frame frame;
     TrueTime arrives;
     TrueTime handed_over;
     std::uint32_t tag;
@@ -65,7 +65,7 @@ class OneCable : public testing::Test, private Surroundings, private evidence::S
     }
   }
 
-  Frame frame_of(media::PacketNumber packet, wire::Traffic traffic) {
+  fabric::Frame frame_of(media::PacketNumber packet, wire::Traffic traffic) {
     const media::Stream& stream = show_.streams[0].media;
     wire::FrameBuffer payload{};
     wire::FrameBuffer frame{};
@@ -95,7 +95,7 @@ class OneCable : public testing::Test, private Surroundings, private evidence::S
   )")
                          .value();
   Sources sources_ = Sources::load(show_).value();
-  FramePool pool_;
+  fabric::FramePool pool_;
   std::vector<Carried> carried_;
   std::vector<evidence::Harmed> harms_;
   Heard heard_;

@@ -63,7 +63,7 @@ TEST_F(Ports, AFrameIsHeldUntilItsLastBitIsIn) {
 }
 
 TEST_F(Ports, OnlyMediaThatIsWhollyInIsDeliveredInPlaceAndItOvertakesNothing) {
-  const Frame audio = frame_of(0, Traffic::audio);
+  const fabric::Frame audio = frame_of(0, Traffic::audio);
   chassis_->receive(0, frame_of(0, Traffic::timing), now_ + 1ms);
   EXPECT_FALSE(chassis_->deliver_in_place(0, frame_of(0, Traffic::control).bytes(), now_ + 2ms, now_ + 3ms));
   EXPECT_FALSE(chassis_->deliver_in_place(0, audio.bytes(), now_ + 2ms, now_ + 2ms + kFrameTime / 2));

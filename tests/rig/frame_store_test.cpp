@@ -10,7 +10,7 @@
 namespace corvane::rig {
 namespace {
 
-using physics::FrameRef;
+using fabric::FrameRef;
 
 class DepotTest : public testing::Test {
  protected:
@@ -21,7 +21,7 @@ class DepotTest : public testing::Test {
 
   std::optional<Buffer> redeem(FrameRef docket, std::uint32_t number) const {
     Buffer frame = frame_of(number);
-    std::fill(frame.begin() + physics::kOutlineBytes, frame.end(), ~number);
+    std::fill(frame.begin() + fabric::kOutlineBytes, frame.end(), ~number);
     return last.redeem(docket, frame) ? std::optional(frame) : std::nullopt;
   }
 

@@ -23,11 +23,11 @@ class FreightTest : public testing::Test, Cables {
   }
 
   /// As the second switch holds it.
-  physics::Frame cross_trunk(const Buffer& frame) {
+  fabric::Frame cross_trunk(const Buffer& frame) {
     EXPECT_TRUE(first.send(*this, 1, first.receive(pool, 0, frame, now), now, now));
     return docket ? second.receive(pool, sent, docket) : second.receive(pool, 1, sent, now);
   }
-  bool deliver(const physics::Frame& frame, TrueTime arrival) {
+  bool deliver(const fabric::Frame& frame, TrueTime arrival) {
     sent.clear();
     return second.send(*this, 0, frame, arrival, now);
   }
@@ -37,14 +37,14 @@ class FreightTest : public testing::Test, Cables {
   FreightPlan second_plan{dup(depot.descriptor()), {}, {0, 1}, true};
   Freight first{first_plan, kStale};
   Freight second{second_plan, kStale};
-  physics::FramePool pool;
+  fabric::FramePool pool;
   TrueTime now;
   Buffer sent;
-  physics::FrameRef docket;
+  fabric::FrameRef docket;
 
  private:
   void send(PortId port, Bytes frame, TrueTime arrival) override { send_docket(port, frame, {}, arrival); }
-  void send_docket(PortId, Bytes outline, physics::FrameRef given, TrueTime) override {
+  void send_docket(PortId, Bytes outline, fabric::FrameRef given, TrueTime) override {
     sent.assign(outline.begin(), outline.end());
     docket = given;
   }
@@ -56,8 +56,8 @@ class FreightTest : public testing::Test, Cables {
 
 TEST_F(FreightTest, MediaCrossesATrunkAsItsHeadersAndReachesTheDeviceWhole) {
   const Buffer audio = frame_to(5004, wire::Traffic::audio);
-  const physics::Frame held = cross_trunk(audio);
-  EXPECT_EQ(sent.size(), physics::kOutlineBytes);
+  const fabric::Frame held = cross_trunk(audio);
+  EXPECT_EQ(sent.size(), fabric::kOutlineBytes);
   EXPECT_TRUE(deliver(held, now));
   EXPECT_EQ(sent, audio);
 }
@@ -78,7 +78,7 @@ TEST_F(FreightTest, OnceTheDepotIsFullMediaCrossesWhole) {
 }
 
 TEST_F(FreightTest, AnExpiredDocketDeliversNothingAndIsALossUnlessTheFrameWasDeadAnyway) {
-  const physics::Frame held = cross_trunk(frame_to(5004, wire::Traffic::audio));
+  const fabric::Frame held = cross_trunk(frame_to(5004, wire::Traffic::audio));
   for (int frame = 0; frame < 300; ++frame, now = now + 1s) cross_trunk(frame_to(5004, wire::Traffic::audio, 1));
   EXPECT_FALSE(deliver(held, now));
   EXPECT_TRUE(sent.empty());

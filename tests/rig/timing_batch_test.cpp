@@ -9,7 +9,7 @@ namespace {
 TrueTime at(Duration time) { return TrueTime{} + time; }
 
 struct ATimingBatch : testing::Test {
-  void receive(PortId, const physics::Frame&, TrueTime arrival) { arrivals.push_back(arrival); }
+  void receive(PortId, const fabric::Frame&, TrueTime arrival) { arrivals.push_back(arrival); }
 
   Timetable slots{8ms, {3ms}};
   TimingBatch batch{slots};

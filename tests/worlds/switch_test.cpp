@@ -86,7 +86,7 @@ class OneSwitch : public testing::Test, physics::Surroundings, evidence::Sink {
   physics::Sources sources_ = physics::Sources::load(show_).value();
   platform::AbsentDisk disk_;
   control::KeyStore keys_;
-  physics::FramePool pool_;
+  fabric::FramePool pool_;
   std::vector<PortId> passed_;
   std::map<PortId, evidence::PortCounters> counters_;
   TrueTime now_;

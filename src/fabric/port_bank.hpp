@@ -1,19 +1,18 @@
-// All the network ports of one chassis: frames in with their stamps, frames out through the queues, and the counters.
+// All the network ports of one node: frames in with their stamps, frames out through the queues, and the counters.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
-#include "physics/arrivals.hpp"
-#include "physics/inbox.hpp"
-#include "physics/kernel_noise.hpp"
-#include "physics/oscillator.hpp"
-#include "physics/tournament.hpp"
-#include "physics/transmitter.hpp"
+#include "fabric/inbox.hpp"
+#include "fabric/stamper.hpp"
+#include "fabric/tournament.hpp"
+#include "fabric/transmitter.hpp"
 #include "platform/ports.hpp"
-#include "recording/discard_counter.hpp"
+#include "platform/reporter.hpp"
 
-namespace corvane::physics {
+namespace corvane::fabric {
 
 /// The ports from `first` up to, and without, `end`.
 struct PortRange {
@@ -21,16 +20,15 @@ struct PortRange {
   PortId end = 0;
 };
 
-class PortBank final : public platform::Ports, public recording::DiscardCounter {
+class PortBank final : public platform::Ports {
  public:
-  PortBank(const Backplane& backplane, NodeId node, std::span<const PortId> tapped, Oscillator& oscillator,
-           Random stamp_noise);
+  /// The lines, `frames` and `stamper` outlive the bank.
+  PortBank(std::span<const PortSpec> specs, const std::function<Line&(PortId)>& line_of, FramePool& frames,
+           Stamper& stamper);
+  PortBank(const PortBank&) = delete;
 
   /// Makes room now, on every port, for bursts of this many frames.
   void reserve(std::size_t frames);
-
-  /// It allocates, so it is not for the wall clock.
-  void witness_arrivals() { arrivals_.emplace(backplane_); }
 
   PortId count() const override { return static_cast<PortId>(next_in_.size()); }
   void send(PortId port, Bytes frame, platform::StampTag tag) override;
@@ -60,20 +58,20 @@ class PortBank final : public platform::Ports, public recording::DiscardCounter 
 
   TrueTime next_stamp() const { return stamps_.next(); }
   TrueTime next_delivery() const {
-    return carrier_news_.empty() ? std::min(earliest(next_in_), stamps_.next()) : backplane_.witness.now();
+    return carrier_news_.empty() ? std::min(earliest(next_in_), stamps_.next()) : TrueTime{};
   }
   TrueTime next_transmission() const { return earliest(next_out_); }
 
-  void set_carrier(const SetCarrier& order);
+  void set_carrier(PortId port, bool up);
   void allow_for_stall(TrueTime until);
-  void begin_fault(const BeginLinkFault& order, Random random);
-  void begin_bad_stamps(const BeginBadStamps& order) { bad_stamps_.push_back(order); }
-  void end_fault(evidence::FaultId id);
   void abandon_queues();
 
-  void count_discard(PortId port, platform::Discard why) override;
-  /// With `must_write`, the first port's are written even if they have not changed.
-  void write_counters(bool must_write = false);
+  /// The port's line has been given junk or held frames from `now`, which its queue has yet to hear of.
+  void stir(PortId port, TrueTime now) { next_out_[port] = std::min(next_out_[port], now); }
+
+  void count_discard(PortId port, platform::Discard why);
+  evidence::PortCounters counters(PortId port) const;
+  std::uint64_t went_round(PortId port) const { return outputs_[port].went_round(); }
 
  private:
   /// The frame that the node is being told of.
@@ -85,9 +83,13 @@ class PortBank final : public platform::Ports, public recording::DiscardCounter 
 
     bool is(Bytes other) const { return other.data() == bytes.data() && other.size() == bytes.size(); }
   };
-  struct Tally {
-    evidence::PortCounters counters;
-    std::uint64_t written = 0;  ///< a digest of the counters when they last went into the evidence
+  struct CarrierNews {
+    PortId port;
+    bool up;
+  };
+  struct Discards {
+    std::uint64_t malformed = 0;
+    std::uint64_t unwanted = 0;
   };
 
   static TrueTime earliest(const std::vector<TrueTime>& times) {
@@ -97,7 +99,6 @@ class PortBank final : public platform::Ports, public recording::DiscardCounter 
   }
   void deliver_news(platform::Node& node, TrueTime now);
   void deliver_frame(platform::Node& node, PortId port);
-  LocalTime stamp(TrueTime at);
 
   std::vector<TrueTime> next_in_;  ///< apart from the ports themselves, so that finding the busy ones is quick
   std::vector<TrueTime> next_out_;
@@ -108,15 +109,11 @@ class PortBank final : public platform::Ports, public recording::DiscardCounter 
   TrueTime own_at_;
   TrueTime missed_;
   TimedQueue<DepartureStamp> stamps_;
-  std::vector<SetCarrier> carrier_news_;
-  const Backplane& backplane_;
-  Oscillator& oscillator_;
+  std::vector<CarrierNews> carrier_news_;
+  FramePool& frames_;
+  Stamper& stamper_;
   Tournament tournament_;
-  Random stamp_noise_;
-  KernelNoise kernel_noise_;
-  std::vector<BeginBadStamps> bad_stamps_;
-  std::vector<Tally> tallies_;
-  std::optional<Arrivals> arrivals_;
+  std::vector<Discards> discards_;
 };
 
-}  // namespace corvane::physics
+}  // namespace corvane::fabric

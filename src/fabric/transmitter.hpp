@@ -1,14 +1,15 @@
-// The sending side of one port: frames wait in its egress queue, beside any flood of junk, and leave on its cable.
+// The sending side of one port: frames wait in its egress queue, beside any flood of junk, and leave on its line.
 #pragma once
 
 #include <array>
-#include <vector>
 
 #include "fabric/egress_queue.hpp"
-#include "physics/cable.hpp"
-#include "physics/timed_queue.hpp"
+#include "fabric/frame_pool.hpp"
+#include "fabric/line.hpp"
+#include "fabric/port_spec.hpp"
+#include "fabric/timed_queue.hpp"
 
-namespace corvane::physics {
+namespace corvane::fabric {
 
 /// A frame that is offered this far behind the queue's own time was held up by a real-time world's host. Its moment in
 /// the queue has been played without it, and a stall's whole backlog would overflow a buffer that the modelled switch
@@ -26,8 +27,8 @@ struct DepartureStamp {
 /// out of order, and none needs an event of its own, yet each waits exactly as long as it would have.
 class alignas(64) Transmitter {
  public:
-  Transmitter(const Backplane& backplane, const show::Link& link, show::Direction direction, bool tapped,
-              TimedQueue<DepartureStamp>& stamps);
+  /// `line`, `frames` and `stamps` outlive the transmitter.
+  Transmitter(PortId port, const PortSpec& spec, Line& line, FramePool& frames, TimedQueue<DepartureStamp>& stamps);
 
   void reserve(std::size_t frames);
 
@@ -54,8 +55,6 @@ class alignas(64) Transmitter {
   void allow_for_stall(TrueTime until) { lenient_until_ = std::max(lenient_until_, until); }
 
   void set_carrier(bool up);
-  void begin_fault(const BeginLinkFault& order, Random random, TrueTime now);
-  void end_fault(evidence::FaultId id);
 
   /// The end. A flood's delay is recorded as a frame leaves, and those that still wait never will.
   void abandon_queue();
@@ -63,60 +62,54 @@ class alignas(64) Transmitter {
   bool carrier() const { return carrier_; }
   void count_into(evidence::PortCounters& counters) const;
 
+  /// The frames that have missed their moment, or found the buffer full after a stall.
+  std::uint64_t went_round() const { return went_round_; }
+
  private:
   struct Offer {
     TrueTime at;
     Frame frame;
     std::uint32_t tag = 0;
-    std::uint32_t lag_ns = 0;  ///< it goes on the cable this long before it leaves the queue
-  };
-  /// Its junk takes up the buffer and the line, and the far end never sees it.
-  struct Flood {
-    evidence::FaultId id;
-    wire::Traffic traffic;
-    std::uint32_t burst_frames;
-    double mean_interval_s;
-    Random random;
-    TrueTime next;
+    std::uint32_t lag_ns = 0;  ///< it goes on the line this long before it leaves the queue
   };
 
   /// Takes in all that has been offered since no offer was last waiting to be played.
   struct Burst {
     std::size_t bytes = 0;
-    fabric::Rank most_urgent = wire::Traffic::other;
+    Rank most_urgent = wire::Traffic::other;
   };
 
-  static fabric::Rank rank_of(const Frame& frame) { return frame.is_bulk() ? fabric::Rank::bulk() : frame.traffic(); }
-  fabric::Rank class_of(const Frame& frame) const {
+  static Rank rank_of(const Frame& frame) { return frame.is_bulk() ? Rank::bulk() : frame.traffic(); }
+  Rank class_of(const Frame& frame) const {
     return frame.traffic() == wire::Traffic::timing && !timing_priority_ ? wire::Traffic::other : rank_of(frame);
   }
   void send_unhindered(TrueTime horizon);
   bool goes_round(const Offer& offer) const;
   void admit(Offer&& offer);
   void enqueue(Offer&& offer, std::size_t size);
-  void pour_flood();
+  void pour_junk();
+  bool is_flooded() const { return line_.next_junk() != TrueTime::never(); }
   void leave(Offer&& offer, TrueTime start);
   void leave_queue(TrueTime undisturbed_until);
 
   TimedQueue<Offer> offers_;
   Burst burst_;
-  TrueTime next_flood_ = TrueTime::never();
   TrueTime played_to_;
   bool carrier_ = false;
-  bool kernel_stamps_;
+  bool line_stamps_;
   bool timing_priority_;
   PortId port_;
-  Cable cable_;
-  fabric::EgressQueue<Offer, TrueTime> queue_;
+  Line& line_;
+  EgressQueue<Offer, TrueTime> queue_;
   TimedQueue<DepartureStamp>& stamps_;
-  std::uint64_t bits_per_second_;
+  FramePool& frames_;
   std::uint64_t no_carrier_ = 0;
-  std::vector<Flood> floods_;
+  std::uint64_t went_round_ = 0;
   TrueTime lenient_until_;
 
   // By class, with the junk of that class and of all more urgent ones. Junk of a lower class excuses nothing: keeping
   // it out of the way is what the priorities are for.
-  std::array<TrueTime, fabric::Rank::kCount> junk_sent_{};
+  std::array<TrueTime, Rank::kCount> junk_sent_{};
 };
 
-}  // namespace corvane::physics
+}  // namespace corvane::fabric

@@ -7,7 +7,7 @@
 
 #include "evidence/true_time.hpp"
 
-namespace corvane::physics {
+namespace corvane::fabric {
 
 /// `Item` has a TrueTime `at`, and holds nothing once it has been moved from. Equals keep their order. It allocates
 /// only when it is longer than ever before. It is not a ring, because one that starts afresh whenever it empties stays
@@ -72,4 +72,4 @@ class TimedQueue {
   Item* end_ = nullptr;
 };
 
-}  // namespace corvane::physics
+}  // namespace corvane::fabric

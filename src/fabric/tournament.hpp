@@ -10,7 +10,7 @@
 #include "base/ids.hpp"
 #include "evidence/true_time.hpp"
 
-namespace corvane::physics {
+namespace corvane::fabric {
 
 /// A tree in which each place holds the lesser of the two below it. A tie goes to the port that entered first.
 class Tournament {
@@ -63,4 +63,4 @@ class Tournament {
   TrueTime now_;
 };
 
-}  // namespace corvane::physics
+}  // namespace corvane::fabric

@@ -1,10 +1,10 @@
 // The frames that are on their way in to one port. It is all that the far end of a cable touches.
 #pragma once
 
-#include "physics/frame.hpp"
-#include "physics/timed_queue.hpp"
+#include "fabric/frame.hpp"
+#include "fabric/timed_queue.hpp"
 
-namespace corvane::physics {
+namespace corvane::fabric {
 
 /// Different inboxes may be filled on different threads at once.
 class alignas(64) Inbox {
@@ -60,4 +60,4 @@ class alignas(64) Inbox {
   std::uint64_t taken_ = 0;
 };
 
-}  // namespace corvane::physics
+}  // namespace corvane::fabric

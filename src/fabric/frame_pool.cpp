@@ -1,4 +1,4 @@
-#include "physics/frame_pool.hpp"
+#include "fabric/frame_pool.hpp"
 
 #include <algorithm>
 #include <cstring>
@@ -7,7 +7,7 @@
 #include "base/prefetch.hpp"
 #include "wire/classify.hpp"
 
-namespace corvane::physics {
+namespace corvane::fabric {
 
 FramePool::FramePool(std::size_t reserve, bool crosses_threads)
     : crosses_threads_(crosses_threads),
@@ -116,4 +116,4 @@ void FramePool::grow(std::size_t slabs) {
   }
 }
 
-}  // namespace corvane::physics
+}  // namespace corvane::fabric

@@ -4,9 +4,9 @@
 #include <memory>
 #include <vector>
 
-#include "physics/frame.hpp"
+#include "fabric/frame.hpp"
 
-namespace corvane::physics {
+namespace corvane::fabric {
 
 /// On one thread, the last slab to be let go is the next to be used, since it is still in the cache. Across threads
 /// there is no free list to lock: a slab is free when nobody holds it.
@@ -68,4 +68,4 @@ class FramePool {
   std::vector<Kept> kept_;      ///< last, since it holds shares
 };
 
-}  // namespace corvane::physics
+}  // namespace corvane::fabric

@@ -7,10 +7,10 @@
 #include <utility>
 
 #include "base/bytes.hpp"
-#include "physics/frame_ref.hpp"
+#include "fabric/frame_ref.hpp"
 #include "wire/ethernet.hpp"
 
-namespace corvane::physics {
+namespace corvane::fabric {
 
 struct Slab;
 
@@ -154,4 +154,4 @@ class FanOut {
   std::uint32_t shares_ = 0;
 };
 
-}  // namespace corvane::physics
+}  // namespace corvane::fabric

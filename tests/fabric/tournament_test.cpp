@@ -1,10 +1,10 @@
-#include "physics/tournament.hpp"
+#include "fabric/tournament.hpp"
 
 #include <gtest/gtest.h>
 
 #include "base/random.hpp"
 
-namespace corvane::physics {
+namespace corvane::fabric {
 namespace {
 
 TEST(Tournament, GivesPortsInOrderOfTimeAndThenOfNumberUntilNoneIsDue) {
@@ -30,4 +30,4 @@ TEST(Tournament, GivesPortsInOrderOfTimeAndThenOfNumberUntilNoneIsDue) {
 }
 
 }  // namespace
-}  // namespace corvane::physics
+}  // namespace corvane::fabric

@@ -5,7 +5,7 @@
 
 #include "base/bytes.hpp"
 
-namespace corvane::physics {
+namespace corvane::fabric {
 
 /// Ethernet, IP, UDP, RTP and the longest header of video: all that a switch, or the record of a fault, looks at.
 inline constexpr std::size_t kOutlineBytes = 14 + 20 + 8 + 12 + 20;
@@ -25,4 +25,4 @@ class FrameRefResolver {
   virtual bool redeem(FrameRef docket, MutableBytes frame) const = 0;
 };
 
-}  // namespace corvane::physics
+}  // namespace corvane::fabric

@@ -1,10 +1,10 @@
-#include "physics/frame_pool.hpp"
+#include "fabric/frame_pool.hpp"
 
 #include <gtest/gtest.h>
 
 #include <deque>
 
-namespace corvane::physics {
+namespace corvane::fabric {
 namespace {
 
 Frame numbered(FramePool& pool, std::uint32_t number) {
@@ -86,4 +86,4 @@ TEST(FramePool, ASlabIsNotUsedAgainWhileItsCountIsOwed) {
 }
 
 }  // namespace
-}  // namespace corvane::physics
+}  // namespace corvane::fabric

@@ -1,10 +1,10 @@
-#include "physics/frame.hpp"
+#include "fabric/frame.hpp"
 
 #include <cstring>
 
 #include "base/prefetch.hpp"
 
-namespace corvane::physics {
+namespace corvane::fabric {
 
 LateCounts::~LateCounts() {
   present_ = nullptr;
@@ -30,4 +30,4 @@ Bytes Frame::fetch() const {
   return shelf.office->redeem(docket(), whole) ? whole : Bytes{};
 }
 
-}  // namespace corvane::physics
+}  // namespace corvane::fabric
