@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "cli/node.hpp"
-#include "netns/probed_node.hpp"
+#include "installed/probed_node.hpp"
 #include "physics/sources.hpp"
 #include "rig/node_process.hpp"
 
@@ -46,12 +46,12 @@ Action declare_rig_node(CLI::App& options) {
   if (is_stand_in) return declare_node_with(options, {nullptr, run_modelled});
 
   auto probe = std::make_shared<int>(-1);
-  options.add_option("--probe", *probe, "The descriptor that joins it to `rehearse --native`")->group("");
+  options.add_option("--probe", *probe, "The descriptor that joins it to the launcher of a rehearsal")->group("");
   const auto run_native = [probe](const assembly::Boot& boot, native::Options given,
                                   const std::function<bool()>& stop) {
     if (*probe >= 0 || is_test_signal_asked_for()) given.load_known_content = load_test_signal;
     return *probe < 0 ? native::run_node(boot, given, stop)
-                      : netns::run_probed_node(Descriptor(*probe), boot, given, stop);
+                      : installed::run_probed_node(Descriptor(*probe), boot, given, stop);
   };
   return declare_node_with(options, {run_native, run_modelled});
 }

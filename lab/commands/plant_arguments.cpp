@@ -2,6 +2,7 @@
 
 #include "assembly/routing_settings.hpp"
 #include "cli/show_options.hpp"
+#include "deploy/services.hpp"
 #include "os/key_file.hpp"
 #include "show/names.hpp"
 #include "show/traffic.hpp"
@@ -58,7 +59,24 @@ void declare_rig(CLI::App& options, rig::Settings& settings) {
       ->group(kRigGroup);
 }
 
+Result<control::Keyring> keys_kept_in(const std::filesystem::path& disks) {
+  if (disks.empty()) return deploy::new_show_keys();
+  const std::filesystem::path file = disks / "show.keys";
+  std::error_code shown_below;
+  if (std::filesystem::exists(file, shown_below)) return os::read_key_file(file);
+  std::filesystem::create_directories(disks, shown_below);
+  const control::Keyring keys = deploy::new_show_keys();
+  return os::write_key_file(file, keys).map([&] { return keys; });
+}
+
 }  // namespace
+
+void exclude_rig(CLI::App& options, CLI::Option& world) {
+  world.excludes("--lockstep", "--machines", "--timestamps");
+  for (CLI::Option* other : options.get_options([](const auto* each) { return each->get_group() == kRigGroup; })) {
+    world.excludes(other);
+  }
+}
 
 CLI::Option* PlantArguments::declare(CLI::App& options) {
   options.add_option("SHOW", show, "The show's file")->required();
@@ -90,6 +108,8 @@ CLI::Option* PlantArguments::declare(CLI::App& options) {
   for (const char* other : {"--machines", "--schedule", "--cover", "--switch-tick-us", "--host-tick-us"}) {
     lockstep->excludes(other);
   }
+  CLI::Option* real = options.add_flag("--installed", installed, "The nodes that a crew installs, on `corvane switch`");
+  exclude_rig(options, *real);
   return folder;
 }
 
@@ -113,6 +133,7 @@ Result<show::Show> PlantArguments::load_show() const {
 }
 
 Result<control::Keyring> PlantArguments::load_keys() const {
+  if (key_file.empty() && installed && !office.insecure) return keys_kept_in(disks);
   if (key_file.empty()) return control::Keyring::none();
   Result<control::Keyring> keys = os::read_key_file(key_file);
   if (!keys) return fail("--key: {}", keys.error().message);

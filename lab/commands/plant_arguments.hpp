@@ -16,6 +16,9 @@ namespace corvane::cli {
 /// The heading of the options that mean nothing in another world.
 inline constexpr char kRigGroup[] = "The rig's own";
 
+/// Makes the option that chooses another `world` refuse those of the rig.
+void exclude_rig(CLI::App& options, CLI::Option& world);
+
 struct PlantArguments {
   std::string show;
   std::string out;
@@ -36,6 +39,9 @@ struct PlantArguments {
   /// because the crew must make and keep the files. Give one to rehearse what a real show should always use. See
   /// journal/keys.md.
   std::string key_file;
+  /// The nodes that a crew installs, on `corvane switch`. See journal/installed-rehearsal.md for what it costs. Off
+  /// until it holds a lower latency than the rig. Turn it on to rehearse what the racks will really run.
+  bool installed = false;
   ControllerArguments office;
   MachineArguments berth;
   rig::Settings rig;
@@ -47,6 +53,7 @@ struct PlantArguments {
   /// empty.
   Result<rig::Settings> rig_settings(show::Show& loaded, const std::string& scenario = "") const;
 
+  /// Installed nodes have keys unless --insecure is given. Without --key, new ones are made, and kept with the --disks.
   Result<control::Keyring> load_keys() const;
   show::LoadOptions load_options() const;
   Result<show::Show> load_show() const;

@@ -7,6 +7,7 @@
 #include "commands/control_room.hpp"
 #include "commands/progress_line.hpp"
 #include "commands/run_folder.hpp"
+#include "installed/run_installed.hpp"
 #include "netns/namespaces.hpp"
 #include "netns/run_native.hpp"
 #include "rig/run_rig.hpp"
@@ -36,10 +37,11 @@ Result<worlds::RunOutcome> play(const Arguments& arguments, show::Show show, sho
   worlds::take_kept_uids(show, arguments.disks, options.keys);
   const auto room = ControlRoom::open(arguments, show, options, settings);
   if (!room) return tl::unexpected(room.error());
-  if (!arguments.native)
+  if (!arguments.native && !arguments.installed)
     worlds::allow_for_moved_nodes(show, scenario, options.disks, options.kept_store(), options.keys);
   for (const auto& [node, post] : settings.controllers) print_log("Watch it at {}\n", post.api);
   options = worlds::with_keys_for(scenario, options);
+  if (arguments.installed) return installed::run_installed(show, scenario, options, settings);
   if (!arguments.native) return worlds::run_rig(show, scenario, options, settings);
   options.stamps = physics::Stamps::kernel;
   return netns::run_native(show, scenario, options, arguments.bridges, settings);
@@ -77,17 +79,14 @@ Result<Exit> rehearse(const Arguments& arguments) {
 }
 
 void declare_native(CLI::App& options, Arguments& arguments) {
-  constexpr const char* kGroup = "With the installed nodes";
+  constexpr const char* kGroup = "On kernel bridges";
   // This tries the sockets, joins and start-up that a crew installs, and found joins that were never repeated. Off,
   // because it needs namespaces and a punctual host: at 100 ms, 3 nights of 8 lost packets. Turn it on after changing
   // the native world. Add --switch-ptp to try the clocks too: behind plain bridges nothing locks. See
   // journal/native-rehearsal.md.
   CLI::Option* native =
       options.add_flag("--native", arguments.native, "The installed nodes, on kernel bridges in network namespaces");
-  native->group(kGroup)->excludes("--sim", "--lockstep", "--machines", "--timestamps");
-  for (CLI::Option* other : options.get_options([](const auto* each) { return each->get_group() == kRigGroup; })) {
-    native->excludes(other);
-  }
+  exclude_rig(options, *native->group(kGroup)->excludes("--sim", "--installed"));
   std::map<std::string, timing::SwitchKind> kinds;
   for (const auto& [word, kind] : show::kPtpWords) kinds.emplace(word, kind);
   options
@@ -114,7 +113,7 @@ Action declare_rehearse(CLI::App& options) {
   arguments->declare(options)->required();
   options.add_option("SCENARIO", arguments->scenario, "The scenario's file")->required();
   CLI::Option* sim = options.add_flag("--sim", arguments->sim, "In virtual time and one process, instead of the rig");
-  sim->excludes("--machines")->excludes("--lockstep");
+  sim->excludes("--machines")->excludes("--lockstep")->excludes("--installed");
   options.add_option("--threads", arguments->threads, "For the sim, which otherwise chooses; no result depends on it")
       ->check(CLI::Range(1, 64))
       ->needs(sim);

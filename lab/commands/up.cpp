@@ -10,6 +10,7 @@
 #include "commands/control_room.hpp"
 #include "commands/progress_line.hpp"
 #include "commands/run_folder.hpp"
+#include "installed/run_installed.hpp"
 #include "rig/plant_status.hpp"
 #include "rig/run_rig.hpp"
 #include "worlds/kept_tables.hpp"
@@ -71,12 +72,14 @@ Result<worlds::RunOutcome> run(const Arguments& arguments, show::Show show, show
   worlds::take_kept_uids(show, arguments.disks, options.keys);
   const auto room = ControlRoom::open(arguments, show, options, settings);
   if (!room) return tl::unexpected(room.error());
-  worlds::allow_for_moved_nodes(show, scenario, options.disks, options.kept_store(), options.keys);
+  if (!arguments.installed)
+    worlds::allow_for_moved_nodes(show, scenario, options.disks, options.kept_store(), options.keys);
   ProgressLine line(show, std::nullopt);
   options.on_progress = [&, announced = false](const worlds::Progress& progress) mutable {
     if (!progress.waiting && !std::exchange(announced, true)) announce(arguments, show, settings);
     return line.update(progress);
   };
+  if (arguments.installed) return installed::run_installed(show, scenario, options, settings);
   return worlds::run_rig(show, scenario, options, settings);
 }
 

@@ -4,6 +4,7 @@
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
 
+#include "installed/core_plan.hpp"
 #include "native/system.hpp"
 #include "os/bridge_port.hpp"
 #include "show/addresses.hpp"
@@ -56,7 +57,7 @@ BridgedNetwork::BridgedNetwork(const show::Show& show, Namespace cables, std::ve
       actual_(2 * show.links.size()),
       wanted_(actual_.size(), {.diverted = Diverted::none}) {
   // The kernel takes seconds to raise a large plant's carriers, so that is done before the night begins.
-  for (Jack& jack : wanted_) jack.carrier = show.nodes.size() > kFewNodes;
+  for (Jack& jack : wanted_) jack.carrier = show.nodes.size() > installed::kFewNodes;
 }
 
 Result<BridgedNetwork> BridgedNetwork::build(const show::Show& show) {
@@ -140,8 +141,9 @@ Result<> BridgedNetwork::set_up_switch(NodeId node) const {
     links += fmt::format("link set dev {} master switch up\n", interface);
     if (port == 0 && !is_root) links += fmt::format("link set dev {} type bridge_slave mcast_router 2\n", interface);
     const bool leads_down = is_root || port > 0;
-    filters += leads_down && show_.nodes.size() > kFewNodes ? os::drop_igmp_reports(interface)
-                                                            : fmt::format("qdisc add dev {} clsact\n", interface);
+    filters += leads_down && show_.nodes.size() > installed::kFewNodes
+                   ? os::drop_igmp_reports(interface)
+                   : fmt::format("qdisc add dev {} clsact\n", interface);
     if (self.ptp == timing::SwitchKind::unaware) continue;
 
     // As in a real switch, PTP is taken out ahead of the bridge, and each port's goes to the clock by itself.

@@ -9,9 +9,6 @@
 
 namespace corvane::netns {
 
-/// A plant with more than this needs care to fit one machine. See journal/native-at-size.md.
-inline constexpr std::size_t kFewNodes = 100;
-
 /// Which of the frames that leave a port the kernel does not pass on by itself, so that FaultInjector gets them.
 enum class Diverted : std::uint8_t { none, all_but_ptp_events, all };
 

@@ -5,12 +5,14 @@
 #include <vector>
 
 #include "base/random.hpp"
+#include "installed/run_clock.hpp"
 #include "netns/bridged_network.hpp"
-#include "netns/run_clock.hpp"
 #include "physics/orders.hpp"
 #include "physics/sources.hpp"
 
 namespace corvane::netns {
+
+using installed::RunClock;
 
 /// A port's frames are diverted to this class's threads only while a fault lies on them. All others stay in the kernel.
 class FaultInjector {

@@ -1,17 +1,15 @@
 // The launcher's main thread while a plant runs: it conducts the scenario, answers the crew, and measures the cost.
 #pragma once
 
-#include <set>
 #include <string>
 
 #include "rig/core_balancer.hpp"
 #include "rig/dispatchers.hpp"
-#include "rig/errands.hpp"
 #include "rig/evidence_writers.hpp"
 #include "rig/fleet/deputy.hpp"
 #include "rig/fleet/fleet.hpp"
 #include "rig/latest_status.hpp"
-#include "rig/plant_status.hpp"
+#include "rig/plant_requests.hpp"
 #include "rig/process_plant.hpp"
 #include "rig/stall_watch.hpp"
 #include "rig/stepper.hpp"
@@ -49,8 +47,7 @@ class Launcher {
   void wait_until(TrueTime time);
   bool show_progress(TrueTime now);
   void weigh_next_process();
-  std::string answer(const std::string& request);
-  Json inject(const std::vector<std::string>& words);
+  Result<PlantRequests::Injected> inject(const std::vector<std::string>& words, const show::Event& event);
   evidence::Measurements measure(TrueTime ended) const;
 
   const show::Show& show_;
@@ -72,10 +69,8 @@ class Launcher {
   std::unique_ptr<fleet::Share> share_;
   worlds::Conductor conductor_;
   std::optional<fleet::Deputy> deputy_;
-  Errands errands_;
+  PlantRequests requests_;
   TrueTime next_progress_;
-  std::size_t weighed_ = 0;
-  std::set<std::string> orders_;  ///< the ids of those obeyed. The launcher presses the buttons, so it remembers them
 };
 
 }  // namespace corvane::rig

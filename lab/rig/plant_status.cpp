@@ -1,9 +1,12 @@
 #include "rig/plant_status.hpp"
 
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "assembly/status_json.hpp"
 #include "recording/status_recorder.hpp"
+#include "rig/process_plant.hpp"
 
 namespace corvane::rig {
 namespace {
@@ -30,9 +33,9 @@ Json route_of(const show::Show& show, const StreamNames& names, NodeId receiver,
   return json;
 }
 
-std::string_view power_of(NodeId node, const worlds::Conductor& conductor, const ProcessPlant& plant) {
+std::string_view power_of(NodeId node, const worlds::Conductor& conductor, pid_t process) {
   if (!conductor.has_power(node)) return "off";
-  if (plant.process_of(node) == 0) return "crashed";
+  if (process == 0) return "crashed";
   return conductor.is_frozen(node) ? "frozen" : "on";
 }
 
@@ -46,29 +49,29 @@ Json controllers_json(const show::Show& show, const std::map<NodeId, ControllerP
   return list;
 }
 
-Json plant_status(const show::Show& show, const worlds::Conductor& conductor, const ProcessPlant& plant,
+Json plant_status(const show::Show& show, const worlds::Conductor& conductor, const RunningPlant& plant,
                   const LatestStatus& board, const evidence::Measurements& so_far) {
   Json nodes = Json::array();
   Json routes = Json::array();
   const StreamNames names = board.stream_names();
   std::map<Duration, int> devices_by_latency{{show.latency, 0}};
   for (const NodeId node : plant.nodes()) {
-    const std::string_view power = power_of(node, conductor, plant);
+    const RunningPlant::Process process = plant.process(node);
+    const std::string_view power = power_of(node, conductor, process.id);
     const bool alive = power == "on" || power == "frozen";
     Latest latest = board.latest(node);
     // Until a new process has spoken, the board still holds the words of the last.
-    if (power != "on" || latest.booted < plant.powered_at(node)) latest = {};
-    const Vitals& vitals = plant.umbilical(node).vitals();
-    const bool stalled = !plant.lockstep() && TrueTime{} + so_far.duration > vitals.ran.load() + recording::kLockLapse;
+    if (power != "on" || latest.booted < process.powered_at) latest = {};
+    const bool stalled = !plant.is_in_lockstep() && TrueTime{} + so_far.duration > process.ran + recording::kLockLapse;
     if (stalled && show.nodes[node].role == show::Role::device) latest.clock = recording::lapsed(latest.clock);
     nodes.push_back({{"name", show.nodes[node].name},
                      {"role", command_of(show.nodes[node].role)},
                      {"power", power},
                      {"clock", power == "on" ? assembly::clock_json(show, node, latest.clock) : Json()},
-                     {"process", alive ? Json(plant.process_of(node)) : Json()},
-                     {"real_time", alive && vitals.real_time},
-                     {"udp_ports", plant.udp_ports_of(node)},
-                     {"junk_datagrams", vitals.junk.load()}});
+                     {"process", alive ? Json(process.id) : Json()},
+                     {"real_time", alive && process.real_time},
+                     {"udp_ports", process.udp_ports},
+                     {"junk_datagrams", process.junk_datagrams}});
     if (show.nodes[node].role == show::Role::device && power == "on")
       nodes.back()["latency_ms"] = milliseconds(latest.latency.value_or(show.latency));
     if (!show.nodes[node].own_latency.value && (!latest.routes.empty() || latest.latency))
@@ -79,7 +82,7 @@ Json plant_status(const show::Show& show, const worlds::Conductor& conductor, co
   const Duration latency = std::ranges::max_element(devices_by_latency, {}, [](auto& it) { return it.second; })->first;
   return {{"show", show.name},
           {"plant", getpid()},
-          {"lockstep", plant.lockstep().has_value()},
+          {"lockstep", plant.is_in_lockstep()},
           {"running_s", seconds(so_far.duration)},
           {"latency_ms", milliseconds(latency)},
           {"grandmaster", grandmaster ? Json(show.nodes[*grandmaster].name) : Json()},

@@ -5,7 +5,7 @@
 
 #include "evidence/manifest.hpp"
 #include "rig/latest_status.hpp"
-#include "rig/process_plant.hpp"
+#include "rig/running_plant.hpp"
 #include "worlds/conductor.hpp"
 
 namespace corvane::rig {
@@ -14,7 +14,7 @@ using Json = nlohmann::ordered_json;
 
 Json controllers_json(const show::Show& show, const std::map<NodeId, ControllerPost>& controllers);
 
-Json plant_status(const show::Show& show, const worlds::Conductor& conductor, const ProcessPlant& plant,
+Json plant_status(const show::Show& show, const worlds::Conductor& conductor, const RunningPlant& plant,
                   const LatestStatus& board, const evidence::Measurements& so_far);
 
 }  // namespace corvane::rig

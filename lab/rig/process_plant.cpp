@@ -245,6 +245,17 @@ pid_t ProcessPlant::process_of(NodeId id) const {
   return node.child && !node.dark ? node.child->id() : 0;
 }
 
+RunningPlant::Process ProcessPlant::process(NodeId node) const {
+  const Vitals& vitals = umbilical(node).vitals();
+  return {.id = process_of(node),
+          .powered_at = nodes_.at(node).powered_at,
+          .ran = vitals.ran,
+          .spare = vitals.spare,
+          .real_time = vitals.real_time,
+          .udp_ports = panel_.udp_ports_of(node),
+          .junk_datagrams = vitals.junk};
+}
+
 void ProcessPlant::cue(NodeId node, const Cue& cue) {
   nodes_.at(node).waiting.push_back(cue);
   pass_cues(node);

@@ -9,7 +9,7 @@
 #include "rig/child.hpp"
 #include "rig/node_channel.hpp"
 #include "rig/patch_panel.hpp"
-#include "rig/settings.hpp"
+#include "rig/running_plant.hpp"
 #include "rig/shared_run_state.hpp"
 #include "worlds/conductor.hpp"
 
@@ -19,7 +19,7 @@ namespace corvane::rig {
 const char* command_of(show::Role role);
 
 /// For one thread, which must outlive it. Destroying it kills every process.
-class ProcessPlant final : public worlds::Plant {
+class ProcessPlant final : public worlds::Plant, public RunningPlant {
  public:
   /// Starts every process, and returns when all stand by. True time begins then.
   static Result<std::unique_ptr<ProcessPlant>> launch(const show::Show& show, const show::Scenario& scenario,
@@ -49,8 +49,10 @@ class ProcessPlant final : public worlds::Plant {
   Correction& correction() const { return commons().correction; }
   std::unique_ptr<Cables> plug_in_gateway(const std::optional<HostClocks>& kernel_stamps) const;
 
-  /// Those that run on this machine. Nothing here may be asked of any other.
-  const std::vector<NodeId>& nodes() const { return here_; }
+  const std::vector<NodeId>& nodes() const override { return here_; }
+  const std::map<NodeId, ControllerPost>& controllers() const override { return controllers_; }
+  bool is_in_lockstep() const override { return lockstep_.has_value(); }
+  Process process(NodeId node) const override;
 
   RigClock clock() const { return lockstep_ ? RigClock(*lockstep_) : RigClock(epoch_, &correction()); }
   const std::optional<Lockstep>& lockstep() const { return lockstep_; }
@@ -58,16 +60,11 @@ class ProcessPlant final : public worlds::Plant {
   WakeTable wake_table() const { return wake_table_in(commons_.bytes(), show_.nodes.size()); }
   const NodeChannel& umbilical(NodeId node) const { return nodes_.at(node).umbilical; }
 
-  const std::map<NodeId, ControllerPost>& controllers() const { return controllers_; }
-
   /// Zero when it has none.
-  TrueTime powered_at(NodeId node) const { return nodes_.at(node).powered_at; }
   pid_t process_of(NodeId node) const;
 
   /// The node has a process and power, and is not frozen.
   bool is_running(NodeId node) const { return nodes_.at(node).listening_from.has_value(); }
-
-  std::vector<std::uint16_t> udp_ports_of(NodeId node) const { return panel_.udp_ports_of(node); }
 
   /// By the host, on the way to a node that was running. What a dead or frozen one misses is the fault's doing.
   std::uint64_t datagrams_lost() const;

@@ -10,6 +10,7 @@
 #include "base/time.hpp"
 #include "os/scheduling.hpp"
 #include "rig/rig_clock.hpp"
+#include "rig/usage.hpp"
 
 namespace corvane::rig {
 
@@ -18,6 +19,9 @@ class StallWatch {
   StallWatch(std::span<const os::Core> cores, RigClock clock);
 
   Duration worst() const { return worst_.load(); }
+
+  /// Since the watch began, over all the machine's cores.
+  Duration withheld() const { return time_withheld() - withheld_before_; }
 
   /// When the watcher of `core` is next due. It lies in the past while that core is stalled. Never, if it has none.
   TrueTime next_wake_on(os::Core core) const {
@@ -32,6 +36,7 @@ class StallWatch {
 
   void watch(const std::stop_token& stop, os::Core core, RigClock clock);
 
+  Duration withheld_before_ = time_withheld();
   std::atomic<Duration> worst_{};
   std::map<os::Core, Post> posts_;
   std::vector<std::jthread> watchers_;

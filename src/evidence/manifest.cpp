@@ -72,7 +72,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Show, name, start, latency, nodes, links, str
 namespace corvane::evidence {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Measurements, duration, wall, began_unix, processes, cores, memory_mib, host_stall,
-                                   datagrams_lost, failures, warnings, late_changes)
+                                   datagrams_lost, failures, warnings, late_changes, host_withheld, switch_cores,
+                                   launcher_cores, last_started)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest, world, timestamps, scenario, seed, machines, show, measured)
 
 namespace {
@@ -121,8 +122,12 @@ Result<Manifest> load_manifest(const std::filesystem::path& file) {
   if (!in) return fail("cannot read {}; name a folder that `corvane rehearse --out` made", file.string());
   try {
     nlohmann::json stored = nlohmann::json::parse(in);
-    // Older runs lack this field.
-    if (stored.at("measured").is_object()) stored["measured"].emplace("late_changes", nlohmann::json::array());
+    if (nlohmann::json& measured = stored.at("measured"); measured.is_object()) {
+      // Older runs lack these fields.
+      measured.emplace("late_changes", nlohmann::json::array());
+      for (const char* field : {"host_withheld", "switch_cores", "launcher_cores", "last_started"})
+        measured.emplace(field, nullptr);
+    }
     auto manifest = stored.get<Manifest>();
     if (stored.at("show").value("stock_election", false)) manifest.show.timing.election = timing::ElectionKind::stock;
     for (NodeId node = 0; node < manifest.show.nodes.size(); ++node) {

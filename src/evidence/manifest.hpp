@@ -28,10 +28,17 @@ struct Measurements {
 
   /// From when until when a native rehearsal's network lagged behind the conductor's records, if by over 50 ms.
   std::vector<std::pair<Duration, Duration>> late_changes;
+
+  std::optional<Duration> host_withheld;  ///< how long the host kept runnable cores waiting, summed over the cores
+
+  // With installed nodes. The nodes have the rest of `cores`.
+  std::optional<double> switch_cores;
+  std::optional<double> launcher_cores;
+  std::optional<Duration> last_started;  ///< the true time by which the first power-up had started every process
 };
 
 struct Manifest {
-  std::string world = "sim";       ///< sim, rig, lockstep or native
+  std::string world = "sim";       ///< sim, rig, lockstep, native or installed
   std::string timestamps = "phy";  ///< phy or kernel
   std::string scenario;
   std::uint64_t seed = 0;

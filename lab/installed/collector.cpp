@@ -1,0 +1,96 @@
+#include "installed/collector.hpp"
+
+#include "rig/record_ring.hpp"
+
+namespace corvane::installed {
+namespace {
+
+constexpr Duration kRound = 20ms;
+constexpr std::size_t kNodesForEachThread = 200;
+
+/// A switch that keeps no time has no records but of harm, so nothing else would close the last run of those.
+constexpr std::size_t kRoundsBetweenSeals = 50;
+
+}  // namespace
+
+Collector::Collector(NativePlant& plant, worlds::Recorder* recorder, rig::LatestStatus& board)
+    : plant_(plant), show_(plant.parts().show), recorder_(recorder), board_(board) {
+  for (NodeId node = 0; node < show_.nodes.size(); ++node) files_.emplace_back(*this, node);
+  const std::size_t count = files_.size() / kNodesForEachThread + 1;
+  for (std::size_t first = 0; first < count; ++first) {
+    threads_.emplace_back([=, this](const std::stop_token& stop) {
+      pthread_setname_np(pthread_self(), "collector");
+      for (std::size_t round = 1; !stop.stop_requested(); ++round, std::this_thread::sleep_for(kRound)) {
+        if (first == 0) collect_from_switches();
+        for (std::size_t node = first; node < files_.size(); node += count) {
+          collect(files_[node], false);
+          if (recorder_ && round % kRoundsBetweenSeals == 0 && is_switch(node)) recorder_->seal(node);
+        }
+      }
+    });
+  }
+}
+
+void Collector::NodeFile::write(const evidence::Record& record) {
+  latest = std::max(latest, collector.plant_.clock().from_machine(record.at));
+  const evidence::Record dated{latest, record.fact};
+  collector.board_.note(node, dated);
+  if (collector.recorder_) collector.recorder_->node(node).write(dated);
+}
+
+void Collector::collect_from_switches() {
+  plant_.relay();
+  for (NodeId node = 0; node < files_.size(); ++node) {
+    if (!is_switch(node)) continue;
+    plant_.channel(node).host_harms().read([this](Bytes message) {
+      const auto harm = rig::take_value<HostHarm>(message);
+      const std::scoped_lock lock(files_[harm.node].mutex);
+      files_[harm.node].harms.push_back(harm.harmed);
+    });
+    plant_.channel(node).taps().read([&](Bytes message) {
+      const auto tapped = rig::take_value<TappedFrame>(message);
+      recorder_->tap(node, tapped.port, plant_.clock().from_machine(tapped.arrives), message);
+    });
+  }
+}
+
+void Collector::collect(NodeFile& file, bool is_last) {
+  const ProbeChannel& channel = plant_.channel(file.node);
+  for (std::size_t thread = 0; thread < native::kMostThreads; ++thread)
+    rig::read_records(channel.evidence(thread), file.threads.input(thread));
+  file.threads.release(file, is_last);
+  if (show_.nodes[file.node].role == show::Role::controller)
+    channel.names().read([this](Bytes message) { board_.note(rig::unpack_stream_names(message)); });
+
+  std::unique_lock lock(file.mutex);
+  const std::vector<evidence::Harmed> harms = std::exchange(file.harms, {});
+  lock.unlock();
+  // A harm is placed by its packet's timestamp. A host's is dated as its last record, since its next may be earlier.
+  // A bridge writes no records of its own.
+  const TrueTime at = is_switch(file.node) ? native::machine_now() : plant_.clock().to_machine(file.latest);
+  for (const evidence::Harmed& harmed : harms) file.write({at, harmed});
+}
+
+std::vector<std::string> Collector::finish() {
+  threads_.clear();
+  collect_from_switches();
+  std::vector<std::string> losses;
+  for (NodeFile& file : files_) {
+    collect(file, true);
+    if (const std::optional<TrueTime> end = plant_.end_of(file.node))
+      file.write({plant_.clock().to_machine(*end), evidence::End{}});
+    const ProbeChannel& channel = plant_.channel(file.node);
+    const auto note = [&](std::uint64_t lost, std::string_view what) {
+      if (lost == 0) return;
+      losses.push_back(fmt::format("{} {} of {} are missing, because the launcher could not write them fast enough",
+                                   lost, what, show_.nodes[file.node].name));
+    };
+    for (std::size_t thread = 0; thread < native::kMostThreads; ++thread)
+      note(channel.evidence(thread).lost(), "records");
+    note(channel.host_harms().lost(), "records");
+    note(channel.taps().lost(), "frames of --pcap");
+  }
+  return losses;
+}
+
+}  // namespace corvane::installed

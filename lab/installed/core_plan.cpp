@@ -1,0 +1,73 @@
+#include "installed/core_plan.hpp"
+
+#include <algorithm>
+
+#include "installed/switch_groups.hpp"
+#include "show/census.hpp"
+
+namespace corvane::installed {
+namespace {
+
+constexpr std::size_t kFewestCoresToDivide = 8;
+constexpr std::size_t kCoresForEachOfTheLaunchers = 16;
+constexpr std::size_t kCoresForEachOfANetworks = 8;
+
+/// The heaviest process first, each on the core that has least so far.
+void place_network(const show::Show& show, std::vector<SwitchGroup> groups, std::span<const os::Core> cores,
+                   CorePlan& plan) {
+  const std::vector<double> frames = frames_per_second(show);
+  const auto load_of = [&](const SwitchGroup& group) {
+    double sum = 0;
+    for (const NodeId node : group) sum += frames[node];
+    return sum;
+  };
+  std::ranges::stable_sort(groups, std::greater{}, load_of);
+  std::vector<double> loads(cores.size());
+  for (const SwitchGroup& group : groups) {
+    const auto lightest = std::ranges::min_element(loads);
+    *lightest += load_of(group) + 1;
+    for (const NodeId node : group) plan.places[node].cores = {cores[lightest - loads.begin()]};
+  }
+}
+
+void divide_cores(const show::Show& show, std::span<const SwitchGroup> groups, std::span<const os::Core> cores,
+                  CorePlan& plan) {
+  const std::size_t all = cores.size();
+  const auto take = [&](std::size_t count) { return std::exchange(cores, cores.subspan(count)).first(count); };
+  const std::span<const os::Core> launcher = take(std::max<std::size_t>(1, all / kCoresForEachOfTheLaunchers));
+  plan.launcher.assign(launcher.begin(), launcher.end());
+  for (const Leg leg : kLegs) {
+    std::vector<SwitchGroup> own;
+    std::ranges::copy_if(groups, std::back_inserter(own),
+                         [&](const SwitchGroup& group) { return show.nodes[group.front()].network == leg; });
+    place_network(show, own, take(std::min(own.size(), all / kCoresForEachOfANetworks)), plan);
+  }
+  plan.booting.assign(cores.begin(), cores.end());
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (show.nodes[node].role != show::Role::network_switch) plan.places[node].cores = plan.booting;
+  }
+}
+
+}  // namespace
+
+CorePlan share_all_cores(const show::Show& show, std::span<const os::Core> cores) {
+  const std::vector<os::Core> all(cores.begin(), cores.end());
+  return {std::vector(show.nodes.size(), CorePlan::Place{all}), all, all};
+}
+
+CorePlan plan_cores(const show::Show& show, std::span<const SwitchGroup> groups, std::span<const os::Core> cores,
+                    bool may_run_in_real_time) {
+  CorePlan plan = share_all_cores(show, cores);
+  // A smaller plant leaves most cores idle, and does best where the scheduler may choose any of them.
+  if (show.nodes.size() > kFewNodes && cores.size() >= kFewestCoresToDivide) divide_cores(show, groups, cores, plan);
+  if (!may_run_in_real_time || show::census_of(show).busy_cores() > static_cast<double>(cores.size())) return plan;
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    // A controller has no deadline, and a big scene keeps it busy for longer than a device beside it could wait.
+    const show::Role role = show.nodes[node].role;
+    if (role == show::Role::controller) continue;
+    plan.places[node].priority = role == show::Role::network_switch ? os::Priority::network_switch : os::Priority::host;
+  }
+  return plan;
+}
+
+}  // namespace corvane::installed

@@ -1,0 +1,37 @@
+// Which cores and which priority each process of a plant of installed nodes gets.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "os/scheduling.hpp"
+#include "show/show.hpp"
+
+namespace corvane::installed {
+
+/// A plant with more than this needs care to fit one machine. See journal/native-at-size.md.
+inline constexpr std::size_t kFewNodes = 100;
+
+/// The switches that one process runs: a connected part of one network's tree, with its root first.
+using SwitchGroup = std::vector<NodeId>;
+
+struct CorePlan {
+  struct Place {
+    std::vector<os::Core> cores;
+    os::Priority priority = os::Priority::ordinary;
+  };
+
+  std::vector<Place> places;       ///< by NodeId, for a node that has booted
+  std::vector<os::Core> booting;   ///< for hosts until then, and for their threads that have no deadline
+  std::vector<os::Core> launcher;  ///< no host boots there, if the machine has cores to spare
+};
+
+/// Every process is an ordinary one, and may run anywhere.
+CorePlan share_all_cores(const show::Show& show, std::span<const os::Core> cores);
+
+/// In a big plant the launcher and each network's switches get cores of their own. A plant that is too big for `cores`
+/// gets no real-time priority, with which it would lock the machine up.
+CorePlan plan_cores(const show::Show& show, std::span<const SwitchGroup> groups, std::span<const os::Core> cores,
+                    bool may_run_in_real_time);
+
+}  // namespace corvane::installed

@@ -1,0 +1,131 @@
+#include "installed/launcher.hpp"
+
+#include <unistd.h>
+
+#include "installed/collector.hpp"
+#include "rig/plant_requests.hpp"
+#include "rig/stall_watch.hpp"
+#include "rig/usage.hpp"
+#include "show/latency.hpp"
+
+namespace corvane::installed {
+namespace {
+
+constexpr Duration kRound = 10ms;
+constexpr Duration kBetweenProgress = 250ms;
+
+class Launcher {
+ public:
+  Launcher(NativePlant& plant, worlds::Recorder* recorder, std::span<const os::Core> cores)
+      : plant_(plant),
+        parts_(plant.parts()),
+        clock_(plant.clock()),
+        board_(parts_.show.nodes.size()),
+        collector_(plant, recorder, board_),
+        conductor_(parts_.show, parts_.scenario, parts_.options.seed, plant,
+                   recorder ? recorder->conductor() : unrecorded_, parts_.crew.intercom),
+        memory_(parts_.show.nodes.size() + 1),
+        stalls_(cores, rig::RigClock(rig::host_now())),
+        requests_({parts_.show, plant, conductor_, board_, [this] { return measure(clock_.now()); },
+                   [this](const auto& /*words*/, const show::Event& event) { return inject(event); }}) {}
+
+  Result<worlds::RunOutcome> run() {
+    if (const Result<> opened = requests_.listen(parts_.crew.rehearsal); !opened) return tl::unexpected(opened.error());
+    os::set_priority(os::Priority::conductor);
+    while (clock_.now() < TrueTime{}) std::this_thread::sleep_for(TrueTime{} - clock_.now());
+    const Duration own_time_before = rig::cpu_time_of(getpid());
+    conduct();
+    requests_.close();
+    const TrueTime ended = clock_.now();
+    const Duration stall = stalls_.worst();
+    conductor_.finish(ended);
+    plant_.finish();
+    os::set_priority(os::Priority::ordinary);
+    const std::vector<std::string> losses = collector_.finish();
+
+    worlds::RunOutcome measured = measure(ended);
+    measured.began_unix = std::chrono::system_clock::now().time_since_epoch() - (clock_.now() - TrueTime{});
+    measured.host_stall = stall;
+    measured.cores = seconds(rig::cpu_time_used() - own_time_before) / seconds(measured.duration);
+    measured.launcher_cores = seconds(rig::cpu_time_of(getpid()) - own_time_before) / seconds(measured.duration);
+    std::ranges::copy(losses, std::back_inserter(measured.failures));
+    return measured;
+  }
+
+ private:
+  struct Unrecorded final : evidence::Sink {
+    void write(const evidence::Record& /*record*/) override {}
+  };
+
+  void conduct() {
+    const TrueTime end = TrueTime{} + parts_.scenario.duration;
+    for (TrueTime now = clock_.now(); now < end && show_progress(now); now = clock_.now()) {
+      for (const auto& [node, status] : board_.take_clock_news()) conductor_.observe(node, status);
+      requests_.answer_waiting();
+      const TrueTime due = conductor_.advance(clock_.now());
+      plant_.settle(now);
+      if (due - now > rig::MemoryGauge::kTimeToRead) weigh_next_process();
+      std::this_thread::sleep_for(std::min({due, end, now + kRound}) - clock_.now());
+    }
+  }
+
+  bool show_progress(TrueTime now) {
+    if (!parts_.options.on_progress || now < progress_due_) return true;
+    progress_due_ = now + kBetweenProgress;
+    return parts_.options.on_progress(conductor_.progress(now));
+  }
+
+  void weigh_next_process() {
+    if (const std::optional<std::size_t> slot = memory_.next_slot(clock_.now() - TrueTime{}))
+      memory_.read(*slot, *slot < parts_.show.nodes.size() ? plant_.child_of(static_cast<NodeId>(*slot)) : getpid());
+  }
+
+  Result<rig::PlantRequests::Injected> inject(const show::Event& event) {
+    return plant_.check(event).map([&] {
+      const TrueTime now = clock_.now();
+      return std::pair(now, conductor_.inject(event, now));
+    });
+  }
+
+  worlds::RunOutcome measure(TrueTime ended) const {
+    worlds::RunOutcome measured{.duration = ended - TrueTime{},
+                                .memory_mib = memory_.peak_mib(),
+                                .host_stall = stalls_.worst(),
+                                .host_withheld = stalls_.withheld()};
+    plant_.measure(measured);
+    return measured;
+  }
+
+  NativePlant& plant_;
+  const NativePlant::Parts& parts_;
+  RunClock clock_;
+  rig::LatestStatus board_;
+  Collector collector_;
+  Unrecorded unrecorded_;
+  worlds::Conductor conductor_;
+  rig::MemoryGauge memory_;
+  rig::StallWatch stalls_;
+  rig::PlantRequests requests_;
+  TrueTime progress_due_;
+};
+
+}  // namespace
+
+void describe_for_racks(show::Show& show) {
+  show.any_address = true;
+  show.rehearsal_latency.reset();
+  for (show::Node& node : show.nodes) node.own_latency.value = show::own_latency_of(show, node);
+  for (show::Stream& stream : show.streams) {
+    if (!stream.wav.empty()) stream.wav = std::filesystem::absolute(stream.wav);
+  }
+}
+
+Result<worlds::RunOutcome> play(NativePlant& plant, worlds::Recorder* recorder) {
+  const std::vector<os::Core> cores = os::allowed_cores();
+  os::keep_to(plant.parts().cores.launcher);
+  Result<worlds::RunOutcome> measured = Launcher(plant, recorder, cores).run();
+  os::keep_to(cores);
+  return measured;
+}
+
+}  // namespace corvane::installed

@@ -1,0 +1,106 @@
+// The shared memory between the launcher and one node or switch. It serves all its boots, so a SIGKILL loses no record.
+#pragma once
+
+#include <atomic>
+
+#include "assembly/controller_services.hpp"
+#include "installed/core_plan.hpp"
+#include "native/node_log.hpp"
+#include "os/shared_memory.hpp"
+#include "physics/orders.hpp"
+#include "rig/ring.hpp"
+#include "scenario/inventory.hpp"
+
+namespace corvane::installed {
+
+/// The same for every process of a run. It crosses as a rig::snapshot_of().
+struct SharedRun {
+  show::Show hardware;
+  show::Inventory inventory;
+  std::uint64_t seed = 0;
+  TrueTime epoch;            ///< the machine_now() at which the run began, and show time was `hardware.start`
+  bool is_modelled = false;  ///< crystals, stamps and references are the laboratory's, and not the machine's
+  std::vector<LinkId> pcap;
+  CorePlan cores;
+};
+
+/// `node` is the channel's own, or in a switch's channel a host whose cable ends there.
+struct NodeOrder {
+  NodeId node = 0;
+  physics::Order order;
+};
+
+/// What a switch has done to a frame on its way up from the host `node`. The port is the host's.
+struct HostHarm {
+  NodeId node = 0;
+  evidence::Harmed harmed;
+};
+
+/// Comes before the bytes of a frame that crossed the link of a switch's `port`, either way.
+struct TappedFrame {
+  TrueTime arrives;
+  PortId port = 0;
+};
+
+/// Every time in a channel is by machine_now().
+class ProbeChannel {
+ public:
+  struct alignas(64) Header {
+    // The launcher writes these before each boot.
+    NodeId node = 0;
+    int run = -1;      ///< the descriptor of shared memory with the SharedRun
+    int network = -1;  ///< and of the node's network namespace, if it has one
+    bool wants_samples = false;
+    physics::PowerUp power_up;
+    assembly::DiskFate store;  ///< of a controller
+
+    std::atomic<bool> run_is_over;  ///< the process is to write its last readings, and exit with 0
+
+    // A host's process writes these.
+    std::atomic<TrueTime> turned;  ///< control's latest turn
+    std::atomic<bool> real_time;
+  };
+
+  static Result<ProbeChannel> create(std::size_t evidence_bytes) {
+    return SharedMemory::create(kOrdersEnd + kLongRings * rig::Ring::footprint(evidence_bytes)).map(&wrap);
+  }
+  static Result<ProbeChannel> attach(Descriptor inherited) {
+    return SharedMemory::map(std::move(inherited)).map(&wrap);
+  }
+
+  int descriptor() const { return memory_.descriptor(); }
+  Header& header() const { return *reinterpret_cast<Header*>(memory_.bytes().data()); }
+
+  /// Each message is a NodeOrder. Some may be waiting when the process starts.
+  rig::Ring orders() const { return rig::Ring(memory_.bytes().first(kOrdersEnd).subspan(sizeof(Header))); }
+
+  /// One thread's records, through a rig::RecordWriter. A switch uses thread 0. The launcher writes here only while
+  /// there is no process, and writes each Boot and End.
+  rig::Ring evidence(std::size_t thread) const { return long_ring(thread); }
+
+  /// From a switch. Each message is a HostHarm.
+  rig::Ring host_harms() const { return long_ring(native::kMostThreads); }
+
+  /// From a switch. Each message is a TappedFrame and the frame.
+  rig::Ring taps() const { return long_ring(native::kMostThreads + 1); }
+
+  /// From a controller. Each message is from rig::pack_stream_names().
+  rig::Ring names() const { return long_ring(native::kMostThreads + 2); }
+
+ private:
+  /// A ring takes memory only as far as it fills.
+  static constexpr std::size_t kOrdersEnd = 1 << 20;
+  static constexpr std::size_t kLongRings = native::kMostThreads + 3;
+
+  explicit ProbeChannel(SharedMemory memory) : memory_(std::move(memory)) {}
+  static ProbeChannel wrap(SharedMemory&& memory) { return ProbeChannel(std::move(memory)); }
+
+  rig::Ring long_ring(std::size_t position) const {
+    const std::size_t bytes = (memory_.bytes().size() - kOrdersEnd) / kLongRings / 64 * 64;
+    return rig::Ring(memory_.bytes().subspan(kOrdersEnd + position * bytes, bytes));
+  }
+
+  SharedMemory memory_;
+};
+
+}  // namespace corvane::installed

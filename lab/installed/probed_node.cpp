@@ -1,0 +1,123 @@
+#include "installed/probed_node.hpp"
+
+#include <sched.h>
+#include <sys/prctl.h>
+
+#include "installed/modelled_hardware.hpp"
+#include "native/host_clock.hpp"
+#include "rig/record_ring.hpp"
+#include "rig/snapshot.hpp"
+#include "rig/stream_names.hpp"
+#include "show/document.hpp"
+#include "show/tree.hpp"
+#include "worlds/recording_api.hpp"
+
+namespace corvane::installed {
+namespace {
+
+class ChannelProbe final : public native::Probe {
+ public:
+  ChannelProbe(const ProbeChannel& channel, SharedRun run)
+      : header_(channel.header()),
+        modelled_(run.is_modelled ? std::make_unique<ModelledHardware>(run, header_.node, header_.power_up) : nullptr),
+        hardware_{std::move(run.hardware), header_.node},
+        inventory_(std::move(run.inventory)),
+        place_(std::move(run.cores.places[header_.node])),
+        orders_(channel.orders()),
+        names_(channel.names()) {
+    for (std::size_t thread = 0; thread < native::kMostThreads; ++thread)
+      records_.emplace_back(channel.evidence(thread));
+  }
+
+  evidence::Sink& records(std::size_t thread) override { return records_[thread]; }
+  const native::OwnShow& hardware() const override { return hardware_; }
+  bool wants_samples() const override { return header_.wants_samples; }
+  const native::Crystal* crystal() override { return modelled_ ? &modelled_->crystal() : nullptr; }
+  native::PortStamps* port_stamps() override { return modelled_.get(); }
+  native::Reference* reference() override { return modelled_.get(); }
+
+  control::ControllerApi& watch(control::ControllerApi& desk, evidence::Sink& records) override {
+    return door_.emplace(hardware_.show, inventory_, desk, records, native::machine_now);
+  }
+
+  void before_turn(platform::Panel& panel) override {
+    if (place_) take_place();
+    const TrueTime now = native::machine_now();
+    header_.turned.store(now, std::memory_order_relaxed);
+    orders_.read([&](Bytes message) {
+      const physics::Order order = rig::take_value<NodeOrder>(message).order;
+      if (const auto* press = std::get_if<platform::Press>(&order)) panel.press(*press);
+      if (modelled_) modelled_->obey(order, now);
+    });
+    if (modelled_) modelled_->crystal().look_ahead(now);
+    if (door_) tell_names();
+  }
+
+ private:
+  /// The first turn is on the process's own thread, to which a rack's service gives its priority.
+  void take_place() {
+    const CorePlan::Place place = *std::exchange(place_, std::nullopt);
+    header_.real_time = place.priority != os::Priority::ordinary && os::set_priority(place.priority);
+    os::keep_to(place.cores);
+  }
+
+  void tell_names() {
+    if (door_->show() == named_ || door_->may_have_old_show()) return;
+    named_ = door_->show();
+    names_.write(rig::pack_stream_names(door_->hardware(), show::from_document(named_->document).value()));
+  }
+
+  ProbeChannel::Header& header_;
+  std::unique_ptr<ModelledHardware> modelled_;
+  native::OwnShow hardware_;
+  show::Inventory inventory_;
+  std::optional<CorePlan::Place> place_;  ///< until the node has taken it
+  rig::Ring orders_;
+  rig::Ring names_;
+  std::vector<rig::RecordWriter> records_;
+  std::optional<worlds::RecordingApi> door_;
+  std::shared_ptr<const control::StoredShow> named_;  ///< the show whose names the launcher was last told
+};
+
+/// On bridges, a node's own thread carries what it sends through every one. So where nodes far outnumber cores, those
+/// that send to all the others go first, then the senders of streams, and then the rest.
+void yield_to_busier_nodes(const native::OwnShow& own) {
+  if (own.show.nodes.size() <= kFewNodes || own.show.nodes[own.node].role != show::Role::device) return;
+  const bool sends = std::ranges::count(own.show.streams, own.node, &show::Stream::sender) > 0;
+  std::ignore = nice(sends ? 10 : 17);
+}
+
+/// The API's and the store's threads start first, and so stay on the machine's loopback, as on a management network.
+Result<> enter_namespace(const ProbeChannel::Header& header, const native::OwnShow& own) {
+  if (header.network < 0) return {};
+  yield_to_busier_nodes(own);
+  return setns(header.network, CLONE_NEWNET) == 0 ? Result<>{} : refused("enter the node's network namespace");
+}
+
+}  // namespace
+
+Result<> run_probed_node(Descriptor inherited, const assembly::Boot& boot, native::Options options,
+                         const std::function<bool()>& stop) {
+  prctl(PR_SET_NAME, "corvane");
+  const Result<ProbeChannel> channel = ProbeChannel::attach(std::move(inherited));
+  if (!channel) return tl::unexpected(channel.error());
+  const ProbeChannel::Header& header = channel->header();
+  Result<SharedRun> run = SharedMemory::map(Descriptor(header.run)).and_then([](const SharedMemory& memory) {
+    return rig::restore<SharedRun>(memory.bytes());
+  });
+  if (!run) return tl::unexpected(run.error());
+  ChannelProbe probe(*channel, std::move(*run));
+  options.probe = &probe;
+
+  Result<std::unique_ptr<assembly::ControllerServices>> office = nullptr;
+  if (boot.role == show::Role::controller) {
+    office = options.open_services(*boot.file, show::find_box(*boot.file, boot.name).value(), header.store);
+    if (!office) return tl::unexpected(office.error());
+    options.open_services = [&](const show::Show&, NodeId, assembly::DiskFate) { return std::move(office); };
+  }
+  return enter_namespace(header, probe.hardware()).and_then([&] {
+    return native::run_node(boot, options, [&] { return header.run_is_over || stop(); });
+  });
+}
+
+}  // namespace corvane::installed
