@@ -127,7 +127,9 @@ void NativePlant::power_on(NodeId id, const physics::PowerUp& power_up) {
 
   const Role role = parts_.show.nodes[id].role;
   if (role == Role::wall_socket) return;
-  report(id, give_keys(id).and_then([&] { return is_host(role) ? start_host(id) : start_switch(id); }));
+  Result<> ready = give_keys(id);
+  if (ready && needs_process(id)) ready = prepare_disk(id, header.store);
+  report(id, ready.and_then([&] { return is_host(role) ? start_host(id) : start_switch(id); }));
 }
 
 Result<> NativePlant::start_host(NodeId id) {
@@ -148,7 +150,7 @@ Result<> NativePlant::start_host(NodeId id) {
   }
   const ShowTime calendar = parts_.show.start + (clock_.now() - TrueTime{}) + power_up_of(id).calendar_error;
   add("--error-seconds", seconds(calendar - native::machine_calendar()));
-  std::ranges::copy(file_options(id), std::back_inserter(words));
+  std::ranges::copy(file_options(id, file_of(id, "key")), std::back_inserter(words));
   if (boot.role == Role::controller) {
     std::ranges::copy(controllers().at(id).arguments, std::back_inserter(words));
   } else {
@@ -156,12 +158,11 @@ Result<> NativePlant::start_host(NodeId id) {
   }
   std::vector<int> inherited{channel.descriptor()};
   if (channel.header().network >= 0) inherited.push_back(channel.header().network);
-  return prepare_disk(id, channel.header().store).and_then([&] { return start(id, words, inherited); });
+  return start(id, words, inherited);
 }
 
-std::vector<std::string> NativePlant::file_options(NodeId node) const {
-  std::vector<std::string> words{parts_.options.keys.is_secret() ? "--key=" + file_of(node, "key").string()
-                                                                 : "--insecure"};
+std::vector<std::string> NativePlant::file_options(NodeId node, const std::filesystem::path& keys) const {
+  std::vector<std::string> words{parts_.options.keys.is_secret() ? "--key=" + keys.string() : "--insecure"};
   const std::vector<show::Inventory::File>& files = parts_.scenario.inventory.files;
   const show::Show* own = boot_of(node).file;
   const auto file = std::ranges::find(files, own, [](const auto& each) { return &each.show; });

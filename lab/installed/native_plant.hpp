@@ -93,7 +93,7 @@ class NativePlant : public worlds::Plant, public rig::RunningPlant {
   void send(NodeId to, NodeId node, physics::Order order);
 
   /// The options that give the node its keys and the show file of its present boot.
-  std::vector<std::string> file_options(NodeId node) const;
+  std::vector<std::string> file_options(NodeId node, const std::filesystem::path& keys) const;
 
   bool has_power(NodeId node) const { return nodes_[node].has_power; }
   const physics::PowerUp& power_up_of(NodeId node) const { return nodes_[node].channel.header().power_up; }

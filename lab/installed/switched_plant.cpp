@@ -42,7 +42,7 @@ Result<> SwitchedPlant::start_switch(NodeId node) {
   }
   words.push_back("--sockets=" + sockets_.path().string());
   words.push_back("--disks=" + parts().options.disks.string());
-  std::ranges::copy(file_options(group.front()), std::back_inserter(words));
+  std::ranges::copy(file_options(group.front(), parts().options.disks), std::back_inserter(words));
   return start(group.front(), words, channels);
 }
 
