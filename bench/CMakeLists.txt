@@ -25,3 +25,5 @@ target_compile_options(turn_times PRIVATE -U_FORTIFY_SOURCE)
 
 add_executable(jack_meter jack_meter.cpp)
 target_link_libraries(jack_meter PRIVATE PkgConfig::jack)
+
+add_executable(bare_pair bare_pair.cpp)
