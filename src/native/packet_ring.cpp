@@ -104,7 +104,9 @@ void PacketRing::look_at_outgoing(bool looks) const {
   set_option(socket_, SOL_PACKET, PACKET_IGNORE_OUTGOING, looks ? 0 : 1);
 }
 
+// The kernel clones an outgoing frame for the socket before it runs the socket's filter.
 void PacketRing::stop_taking() const {
+  look_at_outgoing(false);
   sock_filter nothing{BPF_RET | BPF_K, 0, 0, 0};
   set_option(socket_, SOL_SOCKET, SO_ATTACH_FILTER, sock_fprog{1, &nothing});
 }
