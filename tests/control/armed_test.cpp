@@ -63,6 +63,35 @@ TEST_F(AnEditThatNoLeaderCouldDate, DoesNotUndoARecallThatCameAfter) {
   EXPECT_EQ(playing(0), Feeds{stereo(2, 1)});
 }
 
+/// The recall has fired, but the controller has heard nobody since before that.
+class AnApplyThatNoLeaderCouldDate : public Armed {
+ protected:
+  AnApplyThatNoLeaderCouldDate() {
+    model.controller().cut = {true, true};
+    model.controller().reboot();
+    run_past_its_time();
+  }
+
+  Request apply(const std::function<void(Plant&)>& edit) {
+    return request(ApplyShow{.file = model.edited_file(edit), .may_remove = {"*"}, .switched_off = {"*"}});
+  }
+};
+
+TEST_F(AnApplyThatNoLeaderCouldDate, WaitsAndThenReplacesARecallThatCameBefore) {
+  const Request patch = apply([](Plant& it) { it.devices[0].feeds = {stereo(2, 7)}; });
+  const Reply first = ask(patch);
+  EXPECT_EQ(first.outcome, Outcome::unavailable);
+  EXPECT_THAT(first.reason, HasSubstr("rack-0 has an armed change"));
+  model.controller().cut = {};
+  model.run_for(5s);
+  EXPECT_EQ(ask(patch, 2s).outcome, Outcome::acknowledged);
+  EXPECT_EQ(playing(0), Feeds{stereo(2, 7)});
+}
+
+TEST_F(AnApplyThatNoLeaderCouldDate, IsTakenIfItChangesNoRoute) {
+  EXPECT_EQ(ask(apply([](Plant& it) { it.devices[0].name = "renamed"; })).outcome, Outcome::pending);
+}
+
 TEST_F(Armed, ALeaderThatLacksTheTimeStillTakesAMute) {
   model.controller().cut = {true, true};
   model.controller().reboot();

@@ -58,11 +58,6 @@ bool has_queued_share(const Mirror& mirror, const std::string& scene) {
   });
 }
 
-bool has_armed_change(const Mirror& mirror) {
-  return std::ranges::any_of(mirror.outlook().cues(),
-                             [](const proto::Cue* it) { return it->scheduled() && it->fired() == 0; });
-}
-
 /// A copy that, if `op` is a restore, has only the scenes for which it could be refused. Their routes have been
 /// checked.
 proto::Op with_doubtful_scenes(const Table& table, const proto::Op& op) {
@@ -409,7 +404,7 @@ Checked<> Intake::vet(const Parts& parts, LocalTime now) const {
   for (const auto& [uid, part] : parts) {
     const Mirror& mirror = receivers_.at(uid);
     // A later leader could not tell whether it had come before that change or after.
-    if (!time && !is_of_mutes(part) && has_armed_change(mirror))
+    if (!time && !is_of_mutes(part) && has_armed_change(mirror.outlook()))
       return reject(Refusal::none,
                     "{} has an armed change, and the controller has not heard the time from the devices yet",
                     mirror.device().name);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/table/settings.hpp"
+#include "control/table/step.hpp"
 #include "media/description.hpp"
 #include "wire/address_text.hpp"
 
@@ -205,6 +206,18 @@ Verdict check_voters(const ApplyFacts& facts, const ApplyCase& asked) {
   return {};
 }
 
+/// Without show time, nothing says whether an armed change has fired, and so whether the apply replaces it.
+Verdict check_armed(const ApplyFacts& facts, const ApplyCase& asked) {
+  if (facts.time) return {};
+  for (const proto::ApplyPart& part : asked.plan.receipt.parts()) {
+    if (part.precedence().outputs().empty() || !has_armed_change(facts.mirrors.at(part.receiver()).outlook())) continue;
+    return must_wait(fmt::format(
+        "{} has an armed change, and the controller has not heard the time from the devices yet; switch one on",
+        part.name()));
+  }
+  return {};
+}
+
 Verdict check_consent(const ApplyFacts& /*facts*/, const ApplyCase& asked) {
   const ApplyShow& apply = apply_of(asked);
   if (apply.kind == ApplyShow::Kind::reset) return {};
@@ -392,9 +405,9 @@ tl::unexpected<Reply> must_refuse(Refusal refusal, std::string reason, std::vect
 }
 
 Verdict check_apply(const ApplyFacts& facts, const ApplyCase& asked) {
-  for (const auto check :
-       {check_leader, check_foreign_streams, check_settings, check_rehearsal, check_clocks, check_voters, check_consent,
-        check_unheard, check_room, check_boxes, check_addresses, check_latency, check_recorders, check_scenes}) {
+  for (const auto check : {check_leader, check_foreign_streams, check_settings, check_rehearsal, check_clocks,
+                           check_voters, check_armed, check_consent, check_unheard, check_room, check_boxes,
+                           check_addresses, check_latency, check_recorders, check_scenes}) {
     if (Verdict verdict = check(facts, asked); !verdict) return verdict;
   }
   return {};

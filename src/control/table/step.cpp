@@ -494,6 +494,10 @@ void fail_over(Table& table, std::span<const media::Route> routes) {
   fire(table, std::move(cue), rank_at(table, std::nullopt), before, none);
 }
 
+bool has_armed_change(const Table& table) {
+  return std::ranges::any_of(table.cues(), [](const proto::Cue* it) { return it->scheduled() && it->fired() == 0; });
+}
+
 std::vector<std::pair<const proto::Cue*, Change>> armed_changes(const Table& table) {
   std::vector<std::pair<const proto::Cue*, Change>> changes;
   Outputs outputs;

@@ -30,6 +30,9 @@ std::optional<RequestKey> fire_next_cue(Table& table, media::SampleTime until);
 /// Fires the cues for the earliest safe sample, as they will before a later edit of their outputs. For drafts.
 void fire_imminent_cues(Table& table);
 
+/// Whether a cue for a given time has yet to fire.
+bool has_armed_change(const Table& table);
+
 /// What each armed cue will do, in order of time.
 std::vector<std::pair<const proto::Cue*, Change>> armed_changes(const Table& table);
 
