@@ -127,6 +127,7 @@ Spans follow_box(CheckContext& context, NodeId cables, const VersionTimes& runni
     for (const show::Stream& stream : context.show.streams) {
       if (stream.sender == cables) context.not_in_show[stream.media.id] += stay.may;
     }
+    context.versions.add_latencies_of(stay.place, cables);
     context.stays.push_back(stay);
   }
   return absent;

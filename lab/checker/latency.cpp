@@ -6,6 +6,7 @@
 #include "checker/exemptions.hpp"
 #include "checker/limits.hpp"
 #include "checker/passage.hpp"
+#include "checker/places.hpp"
 #include "checker/running_versions.hpp"
 #include "checker/words.hpp"
 #include "media/cadence.hpp"
@@ -21,11 +22,24 @@ constexpr Duration kLongestWait = 6s;
 
 bool differ(Duration one, Duration other) { return media::samples_in(one) != media::samples_in(other); }
 
+/// A latency belongs to a place in the show, and the box on `cables` may fill another's.
+NodeId place_under(const CheckContext& context, evidence::NameKey show, NodeId cables, TrueTime at) {
+  return other_place_of(context, context.versions.at(show), cables, at).value_or(cables);
+}
+
+Duration latency_under(const CheckContext& context, evidence::NameKey show, std::optional<NodeId> cables, TrueTime at) {
+  return context.versions.latency_of(show, cables ? std::optional(place_under(context, show, *cables, at)) : cables);
+}
+
+bool has_own_latency(const CheckContext& context, evidence::NameKey show, NodeId cables, TrueTime at) {
+  return context.versions.at(show).own_latencies.contains(place_under(context, show, cables, at));
+}
+
 std::set<Duration> latencies_during(const CheckContext& context, NodeId node, Span span,
                                     std::optional<NodeId> receiver) {
   std::set<Duration> latencies;
   for (const auto& [version, times] : context.running.at(node)) {
-    if (intersects(times, span)) latencies.insert(context.versions.latency_of(version, receiver));
+    if (intersects(times, span)) latencies.insert(latency_under(context, version, receiver, end_of(span)));
   }
   return latencies;
 }
@@ -56,8 +70,7 @@ bool may_have_missed_its_own(const CheckContext& context, NodeId node, TrueTime 
   if (!context.versions.ever_has_own_latency(node) || std::ranges::none_of(context.requests.applies(), names_it))
     return false;
   const auto next = context.runs.at(node).upper_bound(at - kSwitching);
-  return next != context.runs.at(node).begin() &&
-         !context.versions.at(std::prev(next)->second.show).own_latencies.contains(node) &&
+  return next != context.runs.at(node).begin() && !has_own_latency(context, std::prev(next)->second.show, node, at) &&
          intersects(untold(context, node), between(at - kCatchingUp, at));
 }
 
@@ -153,7 +166,7 @@ bool LatencyJudge::may_have_own_latency(NodeId node, TrueTime at) const {
   const Span lately = between(at - kLongestWait, at + kSwitching);
   if (context_.versions.empty() || intersects(context_.uninformed.at(node), lately)) return true;
   return std::ranges::any_of(context_.running.at(node), [&](const auto& it) {
-    return intersects(it.second, lately) && context_.versions.at(it.first).own_latencies.contains(node);
+    return intersects(it.second, lately) && has_own_latency(context_, it.first, node, at);
   });
 }
 
@@ -194,7 +207,7 @@ std::optional<LatencyJudge::Known> LatencyJudge::known_to(NodeId node, TrueTime 
   if (latencies.size() != 2) return std::nullopt;
   if (last == applies.rend() || !(*last)->is_acknowledged() || !(*last)->reply.stamp) return std::nullopt;
   const Request& apply = **last;
-  const Duration after = context_.versions.latency_of(apply.head.scene, receiver);
+  const Duration after = latency_under(context_, apply.head.scene, receiver, at);
   const Span telling = between(apply.accepted - kCatchingUp, led(&apply) + kCatchingUp);
   // A version whose commit was held up comes after its own sample.
   if (led(&apply) > apply.accepted + kShortestNotice) return std::nullopt;

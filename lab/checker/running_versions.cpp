@@ -184,14 +184,29 @@ void judge_foundings(CheckContext& context) {
   }
 }
 
-}  // namespace
+/// Whether a box has run the version or a descendant, or a client was told that one of those is the plant's show.
+bool has_left_its_store(const CheckContext& context, VersionId version) {
+  const auto has_it = [&](VersionId it) { return context.lineage.includes(it, version); };
+  for (const auto& [node, words] : context.said_runs) {
+    if (std::ranges::any_of(words, [&](const auto& it) { return has_it(it.second.version); })) return true;
+  }
+  const auto takes_it = [&](const auto& it) {
+    return it.second.cause == control::TableCause::took_show && has_it(it.second.key);
+  };
+  for (const auto& [node, steps] : context.table_steps) {
+    if (std::ranges::any_of(steps, takes_it)) return true;
+  }
+  return std::ranges::any_of(context.lineage.confirmations(), [&](const auto& it) { return has_it(it.second); });
+}
 
-void match_applies_with_versions(CheckContext& context) {
-  std::map<evidence::NameKey, const Lineage::Version*> made;
+/// Each version that has a parent comes of an apply that was accepted.
+void judge_causes(CheckContext& context) {
   for (const Lineage::Version* version : context.lineage.all()) {
-    if (version->request != 0) made.emplace(version->request, version);
     const auto asks_for_it = [&](const Request& it) {
-      return it.is_apply() && it.head.request == version->request && it.accepted <= version->led && !it.was_refused();
+      if (!it.is_apply() || it.head.request != version->request || it.accepted > version->led) return false;
+      // A forced apply that only its store has is dropped, once that store learns that another has refused it.
+      const bool was_dropped = it.reply.order > 0 && it.asked.switched_off && it.closed > version->led;
+      return !it.was_refused() || (was_dropped && !has_left_its_store(context, version->id));
     };
     const auto is_of_this_run = [&](VersionId it) {
       return context.lineage.find(it) && context.lineage.find(it)->led_by;
@@ -204,6 +219,15 @@ void match_applies_with_versions(CheckContext& context) {
         std::ranges::any_of(context.requests.all(), asks_for_it))
       continue;
     context.report[Promise::keep].add({version->led, "the show", "changed, though no request for that was accepted"});
+  }
+}
+
+}  // namespace
+
+void match_applies_with_versions(CheckContext& context) {
+  std::map<evidence::NameKey, const Lineage::Version*> made;
+  for (const Lineage::Version* version : context.lineage.all()) {
+    if (version->request != 0) made.emplace(version->request, version);
   }
   for (Request& apply : context.requests.all()) {
     if (!apply.is_apply() || apply.was_refused() || !made.contains(apply.head.request)) continue;
@@ -221,6 +245,7 @@ void match_applies_with_versions(CheckContext& context) {
 }
 
 void work_out_running_versions(CheckContext& context) {
+  judge_causes(context);
   for (NodeId node = 0; node < context.node_count(); ++node) {
     if (context.show.nodes[node].role != show::Role::controller) context.cut_off[node] = out_of_touch(context, node);
   }

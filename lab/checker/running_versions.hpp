@@ -5,7 +5,7 @@
 
 namespace corvane::checker {
 
-/// Gives each apply the version that it made. A version that nobody asked for breaks `keep`.
+/// Gives each apply the version that it made.
 void match_applies_with_versions(CheckContext& context);
 
 /// Fills in `runs`, `running`, `uninformed` and `apply_lost`, once the requests and the versions have been heard.

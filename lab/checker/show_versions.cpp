@@ -60,6 +60,11 @@ Duration ShowVersions::longest_latency_of(NodeId receiver) const {
   return std::max(longest_own_latencies_.at(receiver), ever_lacks_one ? longest_show_latency_ : 0ns);
 }
 
+void ShowVersions::add_latencies_of(NodeId place, NodeId cables) {
+  if (!ever_has_own_latency(place) && !ever_has_own_latency(cables)) return;
+  longest_own_latencies_[cables] = std::max(longest_latency_of(cables), longest_latency_of(place));
+}
+
 bool ShowVersions::concerns(const evidence::Record& record) {
   using namespace evidence;
   const Fact& fact = record.fact;

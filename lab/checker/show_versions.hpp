@@ -57,6 +57,8 @@ class ShowVersions {
   /// That `receiver` may ever have.
   Duration longest_latency_of(NodeId receiver) const;
   bool ever_has_own_latency(NodeId receiver) const { return longest_own_latencies_.contains(receiver); }
+  /// The box on `cables` fills `place` at some time, so those two count that node's latencies as the box's too.
+  void add_latencies_of(NodeId place, NodeId cables);
 
   /// Whether the show that the run starts with has this node.
   bool at_start(NodeId node) const { return empty() || at(evidence::kFirstShow).nodes.contains(node); }

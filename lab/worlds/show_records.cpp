@@ -72,13 +72,23 @@ std::optional<NodeId> ShowRecords::box_of(const show::Node& node, const show::Sh
   return std::nullopt;
 }
 
+/// Such applies can also put a node back under a uid that no file gives it. The hardware that was listed for that uid
+/// is never installed, and the box with a former name of the node fills the place.
+const std::string& ShowRecords::name_of_box(const show::Node& node, NodeId number) const {
+  if (!node.box.empty()) return node.box;
+  const auto installs_it = [&](const auto& file) { return inventory_.node_in(file.show, number, hardware_); };
+  if (node.box_names.empty() || inventory_.files.empty() || std::ranges::any_of(inventory_.files, installs_it))
+    return node.name;
+  return node.box_names.front();
+}
+
 std::vector<evidence::Fact> ShowRecords::facts_of(const show::Show& version, evidence::NameKey key) const {
   std::vector<evidence::Fact> facts;
   if (version.latency != hardware_.latency) facts.emplace_back(evidence::ShowLatency{key, version.latency});
   for (const show::Node& node : version.nodes) {
     const std::optional<NodeId> number = box_of(node, version);
-    const evidence::NameKey box = key_of(node.box.empty() ? node.name : node.box);
     if (!number || node.removed) continue;
+    const evidence::NameKey box = key_of(name_of_box(node, *number));
     facts.emplace_back(evidence::ShowNode{key, *number, box, node.outputs});
     if (node.delay_samples != 0) facts.emplace_back(evidence::ShowDelay{key, *number, node.delay_samples});
     if (const auto own = show::own_latency_of(version, node))

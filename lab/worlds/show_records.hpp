@@ -44,6 +44,7 @@ class ShowRecords {
   evidence::NameKey digest_of(const show::Show& version) const;
   StreamId original_of(const show::Stream& stream) const;
   std::optional<NodeId> number_of(const show::Node& node) const { return inventory_.node_with(node.uid, hardware_); }
+  const std::string& name_of_box(const show::Node& node, NodeId number) const;
   std::vector<evidence::Fact> facts_of(const show::Show& version, evidence::NameKey key) const;
   void write_once(const show::Show& version, evidence::NameKey key, TrueTime now);
 
