@@ -44,10 +44,23 @@ At least 3,500 `--mixed` nights from 640000000 ran on six builds, and 1,200 plai
 | 640001293, 640002490, 640002586 | Checker | A rack that had left the show was held to the levels that its table then took | It is silent, and owes none |
 | 640002287 | Checker | A mute of an output that does not exist was answered `superseded`, and held to 100 ms | It is treated as a refusal |
 | 640006400 | Checker | A restore lifted an earlier mute that was still pending, and that was not taken for a cause of `superseded` | It is |
-| 640007209 | Not traced | A restore's patch plays at another box than the checker expects | Open |
 | 640004289, 640005387 | Product, though we first blamed the witness and the checker | A route's stop, and a late notice of a gap | [Mended](narrowing-the-checker.md) |
 
-### Waiting for a backlog
+## The nights that the eight causes left
+
+Each was traced from its evidence, and each fix has a small test of its own. Each test of the checker also plants the fault that it must still find.
+
+| Night | Whose | Cause | Now |
+|---|---|---|---|
+| 710000658 | Product | A leader with no show time took a recall that had fired for one still to come. The apply that dropped the route left it playing, and ended `superseded` | The apply waits for the time, as an edit already did |
+| 710000428 | Checker | A spare filled another node's place, and was held to the latency of its cables | It has the latency of its place. The night is still `late` |
+| 640007209 | Laboratory | Refused applies gave a node another uid than the inventory foresaw. The evidence named hardware that was never installed, and not the box with the node's former name | The evidence names that box |
+| 730000027 | Checker | A forced apply was led by a store that was cut off, refused by the other store, and dropped. No box ever had it | Allowed only if no box ran it, no table took it, and no client had it confirmed |
+
+For 710000658 we also considered letting the rack decide, by whether its cue had fired when the apply came. That is a guess too: the cue may have fallen due between the apply and its delivery.
+Our first fix for 730000027 asked what the boxes had run before their files were read, and so excused every refused forced apply. The planted fault found that.
+
+## Waiting for a backlog
 
 | Option | Why not |
 |---|---|
