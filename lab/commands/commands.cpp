@@ -5,16 +5,22 @@
 #include "commands/node.hpp"
 #include "commands/plan.hpp"
 #include "commands/rehearse.hpp"
+#include "commands/switch.hpp"
 #include "commands/up.hpp"
 
 namespace corvane::cli {
 
 LaboratoryCommands laboratory_commands() {
-  return {{"rehearse", declare_rehearse},   {"check", declare_check},
-          {"plan", declare_rig_plan},       {"up", declare_up},
-          {"fault", declare_fault},         {"device", declare_rig_node},
-          {"switch", declare_rig_node},     {"grandmaster", declare_rig_node},
-          {"controller", declare_rig_node}, {"wall", declare_rig_node}};
+  return {{"rehearse", declare_rehearse},
+          {"check", declare_check},
+          {"plan", declare_rig_plan},
+          {"up", declare_up},
+          {"fault", declare_fault},
+          {"device", declare_rig_node},
+          {"switch", declare_laboratory_switch},
+          {"grandmaster", declare_rig_node},
+          {"controller", declare_rig_node},
+          {"wall", declare_rig_node}};
 }
 
 }  // namespace corvane::cli

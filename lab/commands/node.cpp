@@ -29,8 +29,8 @@ Action declare_rig_node(CLI::App& options) {
   options.add_option("--umbilical", *channel, "The descriptor that joins it to the rig's launcher")
       ->group("")
       ->configurable(false);
-  // On real interfaces the switches and the wall sockets are real ones.
-  const bool is_stand_in = options.get_name() == "switch" || options.get_name() == "wall";
+  // On real interfaces the wall sockets are real ones.
+  const bool is_stand_in = options.get_name() == "wall";
   const auto run_modelled = [=](const std::string& name,
                                 ControllerArguments& controller) -> std::optional<Result<Exit>> {
     if (*channel < 0 && !is_stand_in) return std::nullopt;

@@ -44,7 +44,7 @@ Chassis::Chassis(const show::Show& show, const Sources& sources, const ChassisSp
 }
 
 void Chassis::obey(const Order& order, TrueTime now) {
-  if (now > witness_.now()) clock_.move_to(now);
+  move_to(now);
   std::visit(Overloaded{
                  [&](const SetCarrier& carrier) { ports().set_carrier(carrier.port, carrier.up); },
                  [&](const BeginLinkFault& fault) {
@@ -84,14 +84,14 @@ TrueTime Chassis::turn(TrueTime now, TrueTime horizon) {
 bool Chassis::deliver_in_place(PortId port, Bytes frame, TrueTime arrives, TrueTime now) {
   const TrueTime due = ports().inbox(port).due(frame.size(), arrives);
   if (due > now || !wire::is_media(wire::classify(frame))) return false;
-  if (now > witness_.now()) clock_.move_to(now);
+  move_to(now);
   ports().offer_from(witness_.now(), witness_.now());
   ports().deliver_in_place(*node_, port, frame, arrives, due);
   return true;
 }
 
 void Chassis::lapse_lock(TrueTime at) {
-  if (at > witness_.now()) clock_.move_to(at);
+  move_to(at);
   status_recorder_.lapse_lock();
 }
 
@@ -118,7 +118,7 @@ TrueTime Chassis::next_beat(Duration period) const {
 }
 
 void Chassis::settle(TrueTime now) {
-  if (now > witness_.now()) clock_.move_to(now);
+  move_to(now);
   clock_.write_reading();
   ports_.write_counters();
   ports().abandon_queues();

@@ -76,8 +76,11 @@ class Chassis final : private recording::WordClock {
   void finish(TrueTime now);
 
   // The steps of a turn, which the sim takes in an order of its own. ports() has the rest.
-  void deliver(fabric::PortRange from, TrueTime now) {
+  void move_to(TrueTime now) {
     if (now > witness_.now()) clock_.move_to(now);
+  }
+  void deliver(fabric::PortRange from, TrueTime now) {
+    move_to(now);
     ports_.bank().deliver(*node_, from, now);
   }
   void run() {
@@ -90,7 +93,8 @@ class Chassis final : private recording::WordClock {
   /// An instant near now at which its clock reads a whole multiple of `period`. Time zero, if it is not set.
   TrueTime next_beat(Duration period) const;
   TrueTime next_transmission() const { return ports_.bank().next_transmission(); }
-  TrueTime next_turn() const { return std::min(std::min(wake_, clock_.reading_due()), ports_.bank().next_delivery()); }
+  TrueTime next_run() const { return std::min(wake_, clock_.reading_due()); }
+  TrueTime next_turn() const { return std::min(next_run(), ports_.bank().next_delivery()); }
 
  private:
   Tick tick() override;

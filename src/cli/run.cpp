@@ -32,6 +32,7 @@
 #include "cli/show.hpp"
 #include "cli/status.hpp"
 #include "cli/stream.hpp"
+#include "cli/switch.hpp"
 #include "cli/transport.hpp"
 #include "cli/what_if.hpp"
 
@@ -69,7 +70,7 @@ const std::vector<Command> kCommands = {
     {"fault", "Break something in a running plant", nullptr},
     {"run", "Run one box of a small show: a device, and any controller that is on it", declare_node},
     {"device", "Run one device, on real interfaces", declare_node},
-    {"switch", "Run one switch of a rig", nullptr},
+    {"switch", "Run switches of one network, for nodes on this machine and on real interfaces", declare_switch},
     {"grandmaster", "Run one grandmaster, on real interfaces", declare_node},
     {"controller", "Run one controller, on real interfaces", declare_node},
     {"wall", "Run one wall socket of a rig", nullptr},

@@ -1,0 +1,233 @@
+#include "switching/switch_group.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "os/file_disk.hpp"
+#include "os/key_file.hpp"
+#include "platform/absent_disk.hpp"
+#include "switching/outer_port.hpp"
+
+namespace corvane::switching {
+namespace {
+
+/// Room for the frames of a stall of several milliseconds at full size. A longer one grows the pool and the queues,
+/// once.
+constexpr std::size_t kReservedFrames = 4096;
+constexpr std::size_t kReservedOnAPort = 64;
+
+/// A turn or a frame that is later than this was held up by the host. Any buffer has room for less.
+constexpr Duration kStall = 2ms;
+
+/// Senders that the host held up too clear a backlog in a third of the time that it took to build.
+constexpr Duration kLongestCatchUp = 100ms;
+
+/// A node that drops and raises its carrier without end gets little of the switch's time, and of its log.
+constexpr Duration kShortestLossOfCarrier = 10ms;
+
+std::unique_ptr<platform::Disk> mount(const SwitchPlan& plan, const char* extension) {
+  if (plan.disks.empty()) return nullptr;
+  return std::make_unique<os::FileDisk>(plan.disks / (plan.name + extension));
+}
+
+std::unique_ptr<control::KeyStore> mount_keys(const SwitchPlan& plan) {
+  if (!plan.keys.is_secret()) return std::make_unique<control::KeyStore>(plan.keys);
+  const auto file = plan.disks.empty() ? std::nullopt : std::optional(plan.disks / (plan.name + ".disk.keys"));
+  return os::keep_box_keys(file, plan.keys);
+}
+
+}  // namespace
+
+class SwitchGroup::Member final : public Enclosure {
+ public:
+  Member(SwitchPlan plan, fabric::FramePool& frames)
+      : plan_(std::move(plan)),
+        frames_(frames),
+        disk_(mount(plan_, ".disk")),
+        link_disk_(mount(plan_, ".disk.links")),
+        keys_(mount_keys(plan_)),
+        ends_(plan_.ports.size()) {}
+
+  Result<> open_ports(ports::Poller& poller, std::vector<ports::Port*>& opened) {
+    for (PortId id = 0; id < ends_.size(); ++id) {
+      const auto* link = std::get_if<OuterLink>(&plan_.ports[id].link);
+      if (link == nullptr) continue;
+      Result<std::unique_ptr<ports::Port>> port = link->open(poller);
+      if (!port) return tl::unexpected(port.error());
+      ends_[id].port = std::move(*port);
+      ends_[id].port->set_enabled(false);
+      opened.push_back(ends_[id].port.get());
+    }
+    return {};
+  }
+
+  void power_up(const MakeHardware& make_hardware, TrueTime now) {
+    hardware_ = make_hardware(*this, now);
+    bank_ = &hardware_->ports();
+    bank_->reserve(kReservedOnAPort);
+    for (PortId id = 0; id < ends_.size(); ++id) {
+      if (!ends_[id].port) continue;
+      const PortPlan& port = plan_.ports[id];
+      fabric::Line* input = std::get<OuterLink>(port.link).queues_input ? &hardware_->input_line(id) : nullptr;
+      ends_[id].outer = &outer_.emplace_back(*ends_[id].port, id, port.spec, *bank_, frames_, input, now);
+    }
+    hardware_->seat(std::make_unique<nodes::Switch>(plan_.config, hardware_->platform(), *bank_));
+  }
+
+  void connect(std::span<const std::unique_ptr<Member>> members, std::size_t own_position) {
+    for (PortId id = 0; id < ends_.size(); ++id) {
+      const auto* link = std::get_if<InnerLink>(&plan_.ports[id].link);
+      if (link == nullptr) continue;
+      CORVANE_ASSERT(link->to > own_position ? link->port == 0 : id == 0);
+      ends_[id].inbox = &members[link->to]->bank_->inbox(link->port);
+      has_inner_uplink_ |= link->to < own_position;
+    }
+  }
+
+  void take_in(TrueTime now, OuterPort::Intake& intake) {
+    hardware_->begin_turn(now);
+    bank_->offer_from({}, now);
+    for (OuterPort& port : outer_) port.receive(now, intake);
+  }
+
+  /// What comes from below is sent on up before the switch above takes its turn.
+  void forward_up(TrueTime now) {
+    if (!has_inner_uplink_) return;
+    hardware_->deliver({1, bank_->count()}, now);
+    bank_->transmit({0, 1}, now);
+  }
+
+  void forward_down(TrueTime now) {
+    do {
+      hardware_->deliver(bank_->all(), now);
+      hardware_->run();
+      bank_->transmit(bank_->all(), now);
+    } while (bank_->next_stamp() <= now);
+    flush_due_ = TrueTime::never();
+    for (OuterPort& port : outer_) flush_due_ = std::min(flush_due_, port.flush());
+    for (PortId id = 0; id < ends_.size(); ++id) follow_carrier(id, now);
+  }
+
+  TrueTime next_turn() const {
+    return std::min({flush_due_, hardware_->next_run(), bank_->next_delivery(), bank_->next_transmission()});
+  }
+
+  void count_into(Totals& totals) const {
+    for (PortId id = 0; id < ends_.size(); ++id) {
+      const evidence::PortCounters counters = bank_->counters(id);
+      totals.overflowed += counters.overflowed;
+      totals.malformed += counters.malformed;
+      totals.went_round += bank_->went_round(id);
+      if (!ends_[id].port) continue;
+      totals.in += counters.frames_in;
+      totals.out += counters.frames_out;
+      totals.overflowed += ends_[id].outer->overflowed();
+      totals.port_losses += ends_[id].port->losses();
+    }
+  }
+
+  Hardware& hardware() { return *hardware_; }
+
+  const SwitchPlan& plan() const override { return plan_; }
+  fabric::FramePool& frames() override { return frames_; }
+  platform::Disk& disk() override { return disk_ ? *disk_ : absent_disk_; }
+  platform::Disk* link_disk() override { return link_disk_.get(); }
+  control::KeyStore& keys() override { return *keys_; }
+  const ports::Port* outer_port(PortId port) const override { return ends_[port].port.get(); }
+
+  void carry(PortId port, fabric::Frame&& frame, TrueTime arrives, std::uint32_t tag) override {
+    const End& end = ends_[port];
+    if (end.outer != nullptr) return end.outer->send(std::move(frame), arrives, tag);
+    if (end.inbox != nullptr) end.inbox->receive(std::move(frame), arrives);
+  }
+
+  void set_enabled(PortId port, bool enabled) override {
+    ends_[port].is_enabled = enabled;
+    if (ends_[port].port) ends_[port].port->set_enabled(enabled);
+  }
+
+ private:
+  /// Of one port's link. It has either an inbox or an outer port, or else leads nowhere.
+  struct End {
+    fabric::Inbox* inbox = nullptr;
+    OuterPort* outer = nullptr;
+    std::unique_ptr<ports::Port> port;
+    bool is_enabled = false;
+    bool has_carrier = false;
+    TrueTime may_rise_at;
+  };
+
+  void follow_carrier(PortId id, TrueTime now) {
+    End& end = ends_[id];
+    const bool is_up = end.port ? end.port->has_carrier() : end.inbox != nullptr && end.is_enabled;
+    if (is_up == end.has_carrier) return;
+    if (is_up && now < end.may_rise_at) {
+      flush_due_ = std::min(flush_due_, end.may_rise_at);
+      return;
+    }
+    end.has_carrier = is_up;
+    if (end.port && !is_up) end.may_rise_at = now + kShortestLossOfCarrier;
+    bank_->set_carrier(id, is_up);
+    if (end.port) spdlog::info("{}: {} is {}", plan_.name, plan_.ports[id].name, is_up ? "up" : "down");
+  }
+
+  SwitchPlan plan_;
+  fabric::FramePool& frames_;
+  platform::AbsentDisk absent_disk_;
+  std::unique_ptr<platform::Disk> disk_;
+  std::unique_ptr<platform::Disk> link_disk_;
+  std::unique_ptr<control::KeyStore> keys_;
+  std::vector<End> ends_;
+  std::unique_ptr<Hardware> hardware_;
+  fabric::PortBank* bank_ = nullptr;
+  std::deque<OuterPort> outer_;
+  bool has_inner_uplink_ = false;
+  TrueTime flush_due_;
+};
+
+SwitchGroup::SwitchGroup() : frames_(kReservedFrames) {}
+SwitchGroup::~SwitchGroup() = default;
+
+Result<std::unique_ptr<SwitchGroup>> SwitchGroup::open(std::vector<SwitchPlan> plans, const MakeHardware& make_hardware,
+                                                       ports::Poller& poller, TrueTime now) {
+  std::unique_ptr<SwitchGroup> group(new SwitchGroup);
+  auto& members = group->members_;
+  for (SwitchPlan& plan : plans) {
+    group->frames_.set_marks(plan.config.marks);
+    Member& member = *members.emplace_back(std::make_unique<Member>(std::move(plan), group->frames_));
+    if (const Result<> opened = member.open_ports(poller, group->outer_ports_); !opened)
+      return tl::unexpected(opened.error());
+    member.power_up(make_hardware, now);
+  }
+  for (std::size_t position = 0; position < members.size(); ++position) members[position]->connect(members, position);
+  return group;
+}
+
+SwitchGroup::Turn SwitchGroup::turn(TrueTime now, TrueTime due) {
+  OuterPort::Intake intake;
+  for (const auto& member : members_) member->take_in(now, intake);
+  if (const Duration lateness = std::max(now - due, intake.lateness); lateness > kStall) {
+    for (const auto& member : members_)
+      member->hardware().ports().allow_for_stall(now + std::min(lateness, kLongestCatchUp));
+  }
+  for (std::size_t position = members_.size(); position-- > 0;) members_[position]->forward_up(now);
+  for (const auto& member : members_) member->forward_down(now);
+
+  TrueTime next = intake.has_left_some ? now : TrueTime::never();
+  for (const auto& member : members_) next = std::min(next, member->next_turn());
+  return {next, intake.has_media};
+}
+
+void SwitchGroup::finish(TrueTime now) {
+  for (const auto& member : members_) member->hardware().finish(now);
+}
+
+SwitchGroup::Totals SwitchGroup::totals() const {
+  Totals totals;
+  for (const auto& member : members_) member->count_into(totals);
+  return totals;
+}
+
+}  // namespace corvane::switching

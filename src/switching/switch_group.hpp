@@ -1,0 +1,53 @@
+// The switches of one process, and the turn that takes a frame across all of them.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "switching/hardware.hpp"
+
+namespace corvane::switching {
+
+/// For one thread. It reads no clock and never waits.
+class SwitchGroup {
+ public:
+  /// Since the start, in frames.
+  struct Totals {
+    std::uint64_t in = 0;
+    std::uint64_t out = 0;
+    std::uint64_t overflowed = 0;
+    std::uint64_t went_round = 0;  ///< the queue, since the host had held up this switch or the one before it
+    std::uint64_t malformed = 0;
+    std::uint64_t port_losses = 0;  ///< see ports::Port::losses()
+  };
+
+  struct Turn {
+    TrueTime next;  ///< when another is wanted, if nothing more comes
+    bool had_media = false;
+  };
+
+  /// Opens every port and disk. The poller outlives the group.
+  static Result<std::unique_ptr<SwitchGroup>> open(std::vector<SwitchPlan> plans, const MakeHardware& make_hardware,
+                                                   ports::Poller& poller, TrueTime now);
+  ~SwitchGroup();
+
+  /// Plays every queue up to `now`, each frame as of its own time. `due` is when this turn should have begun.
+  Turn turn(TrueTime now, TrueTime due);
+
+  /// After the last turn.
+  void finish(TrueTime now);
+
+  std::span<ports::Port* const> outer_ports() const { return outer_ports_; }
+  Totals totals() const;
+
+ private:
+  class Member;
+
+  SwitchGroup();
+
+  fabric::FramePool frames_;                      ///< first, since all else holds frames
+  std::vector<std::unique_ptr<Member>> members_;  ///< each after the switch above it
+  std::vector<ports::Port*> outer_ports_;
+};
+
+}  // namespace corvane::switching

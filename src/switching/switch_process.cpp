@@ -1,0 +1,85 @@
+#include "switching/switch_process.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "base/log.hpp"
+#include "native/host_clock.hpp"
+#include "os/scheduling.hpp"
+#include "ports/waiter.hpp"
+#include "switching/switch_group.hpp"
+
+namespace corvane::switching {
+namespace {
+
+constexpr Duration kLogInterval = 5s;
+
+/// Says what has been lost or let past since it last spoke.
+class TroubleLog {
+ public:
+  void note_turn(const SwitchGroup& group, TrueTime now, Duration lateness) {
+    ++turns_;
+    latest_turn_ = std::max(latest_turn_, lateness);
+    if (now < due_) return;
+    due_ = now + kLogInterval;
+    write(group.totals());
+  }
+
+  void write(const SwitchGroup::Totals& totals) {
+    const auto warn = [](std::uint64_t now, std::uint64_t before, std::string_view what) {
+      if (now != before) spdlog::warn("{} {}", now - before, what);
+    };
+    warn(totals.overflowed, said_.overflowed, "frames found a buffer full, and were dropped");
+    warn(totals.went_round, said_.went_round, "frames went round a queue, because the host held a switch up");
+    warn(totals.malformed, said_.malformed, "frames were malformed");
+    warn(totals.port_losses, said_.port_losses, "losses in ports, whose far ends read too slowly or sent too fast");
+    spdlog::debug("{} frames in and {} out in {} turns, of which the latest began {} µs late", totals.in - said_.in,
+                  totals.out - said_.out, turns_, latest_turn_ / 1us);
+    said_ = totals;
+    turns_ = 0;
+    latest_turn_ = {};
+  }
+
+ private:
+  SwitchGroup::Totals said_;
+  TrueTime due_;
+  std::uint64_t turns_ = 0;
+  Duration latest_turn_{};
+};
+
+}  // namespace
+
+Result<> run_switches(std::vector<SwitchPlan> plans, const Options& options, const std::function<bool()>& stop) {
+  // The threads of the log and the disks must not inherit a real-time priority.
+  if (const int priority = os::real_time_priority(); priority > 0) os::set_real_time_priority(priority);
+  start_log();
+  os::raise_descriptor_limit();
+  ports::Poller poller;
+  const auto opened = SwitchGroup::open(std::move(plans), options.make_hardware, poller, native::machine_now());
+  if (!opened) return tl::unexpected(opened.error());
+  SwitchGroup& group = **opened;
+  os::prefer_short_time_slices();
+  os::wake_promptly();
+  spdlog::info("running, with a tick of {} µs", options.tick / 1us);
+
+  ports::Waiter waiter(poller, options.tick);
+  TroubleLog log;
+  for (TrueTime due = native::machine_now(); !stop();) {
+    const TrueTime now = native::machine_now();
+    const SwitchGroup::Turn turn = group.turn(now, due);
+    log.note_turn(group, now, now - due);
+    if (turn.had_media) waiter.note_media(now);
+    // While frames wait in queues another turn is always due within microseconds, and would do little.
+    const TrueTime ended = native::machine_now();
+    const TrueTime tick = std::max(now + options.tick, ended + options.tick / 8);
+    due = turn.had_media ? tick : std::max(turn.next, tick);
+    waiter.wait(group.outer_ports(), ended, due);
+  }
+  group.finish(native::machine_now());
+  const SwitchGroup::Totals totals = group.totals();
+  log.write(totals);
+  spdlog::info("stopped, after {} frames in and {} out. {} overflowed, and {} went round a queue", totals.in,
+               totals.out, totals.overflowed, totals.went_round);
+  return {};
+}
+
+}  // namespace corvane::switching

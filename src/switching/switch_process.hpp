@@ -1,0 +1,16 @@
+// The loop of `corvane switch`: turns on the machine's clock, the sleeps between them, and the log of what was lost.
+#pragma once
+
+#include "switching/hardware.hpp"
+
+namespace corvane::switching {
+
+struct Options {
+  Duration tick = 250us;  ///< see tick_for()
+  MakeHardware make_hardware = make_machine_hardware;
+};
+
+/// Runs on this thread until `stop`, which is asked after each turn.
+Result<> run_switches(std::vector<SwitchPlan> plans, const Options& options, const std::function<bool()>& stop);
+
+}  // namespace corvane::switching
