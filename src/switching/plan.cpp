@@ -1,5 +1,7 @@
 #include "switching/plan.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "assembly/switch_config.hpp"
@@ -11,6 +13,14 @@
 namespace corvane::switching {
 namespace {
 
+/// The show goes on without its guests.
+Result<std::unique_ptr<ports::Port>> open_wall_socket(const std::string& interface, ports::Poller& poller) {
+  Result<std::unique_ptr<ports::Port>> port = native::open_interface_port(poller, interface);
+  if (port) return port;
+  spdlog::warn("a wall socket is dead: {}", port.error().message);
+  return nullptr;
+}
+
 /// Takes the link's interface out of `cabling`, if it has one.
 OuterLink outer_link(const show::Show& show, const show::Link& link, bool is_uplink, Cabling& cabling) {
   const show::Node& lower = show.nodes[link.lower.node];
@@ -20,10 +30,12 @@ OuterLink outer_link(const show::Show& show, const show::Link& link, bool is_upl
   const std::string name = is_host ? lower.name + "." + network : lower.name;
   const wire::Ipv4 address = is_host && !is_wall ? show::address_of(link.lower.node, link.network) : wire::Ipv4{};
 
-  if (const auto given = cabling.interfaces.extract(name); given || is_wall) {
-    const std::string interface = given ? given.mapped() : lower.name + "-" + network;
-    return {[=](ports::Poller& poller) { return native::open_interface_port(poller, interface, address); }};
+  if (const auto given = cabling.interfaces.extract(name)) {
+    return {[interface = given.mapped(), address](ports::Poller& poller) {
+      return native::open_interface_port(poller, interface, address);
+    }};
   }
+  if (is_wall) return {std::bind_front(open_wall_socket, lower.name + "-" + network)};
   const std::filesystem::path socket = cabling.sockets / name;
   if (is_uplink) return {[=](ports::Poller& poller) { return ports::open_plug_port(poller, socket); }};
   const ports::JackOptions options{address, link.bits_per_second, cabling.users};

@@ -23,7 +23,7 @@ struct InnerLink {
 
 /// A link to anything outside the process.
 struct OuterLink {
-  std::function<Result<std::unique_ptr<ports::Port>>(ports::Poller&)> open;
+  std::function<Result<std::unique_ptr<ports::Port>>(ports::Poller&)> open;  ///< null leaves the port empty
 
   /// True for a host on a memory link. Nothing has held its frames to the line's rate, so the switch queues them first.
   bool queues_input = false;

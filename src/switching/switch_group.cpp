@@ -56,6 +56,7 @@ class SwitchGroup::Member final : public Enclosure {
       if (link == nullptr) continue;
       Result<std::unique_ptr<ports::Port>> port = link->open(poller);
       if (!port) return tl::unexpected(port.error());
+      if (!*port) continue;
       ends_[id].port = std::move(*port);
       ends_[id].port->set_enabled(false);
       opened.push_back(ends_[id].port.get());

@@ -1,0 +1,205 @@
+#include "installed/probed_switch.hpp"
+
+#include <sys/prctl.h>
+
+#include <map>
+
+#include "os/build_name.hpp"
+#include "physics/chassis.hpp"
+#include "physics/draws.hpp"
+#include "rig/record_ring.hpp"
+#include "rig/snapshot.hpp"
+
+namespace corvane::installed {
+namespace {
+
+/// The launcher's orders wake nobody.
+constexpr Duration kOrdersInterval = 2ms;
+
+/// What all the modelled parts of one switch share.
+struct Context {
+  const SharedRun& run;
+  const physics::Sources& sources;
+  const ProbeChannel& channel;
+  switching::Enclosure& enclosure;
+
+  const show::Link& link_at(PortId port) const { return run.hardware.links[link_id(port)]; }
+  LinkId link_id(PortId port) const { return run.hardware.nodes[channel.header().node].ports[port]; }
+  bool is_tapped(PortId port) const { return std::ranges::count(run.pcap, link_id(port)) > 0; }
+};
+
+/// The world as a cable or a chassis sees it, but for where their frames go.
+class SwitchSurroundings : public physics::Surroundings {
+ public:
+  explicit SwitchSurroundings(const Context& context) : context_(context), taps_(context.channel.taps()) {}
+
+  platform::Disk& disk() final { return context_.enclosure.disk(); }
+  platform::Disk* link_disk() final { return context_.enclosure.link_disk(); }
+  control::KeyStore& keys() final { return context_.enclosure.keys(); }
+  TrueTime fresh_time(TrueTime turn_began) final { return turn_began; }
+
+ protected:
+  void tap_at(PortId switch_port, TrueTime arrives, Bytes frame) {
+    taps_.write(rig::bytes_of(TappedFrame{arrives, switch_port}), frame);
+  }
+
+  Context context_;
+
+ private:
+  rig::Ring taps_;
+};
+
+/// The half of a host's cable that leads up to the switch. Its faults and its records are the host's.
+class HostCable final : SwitchSurroundings, evidence::Sink {
+ public:
+  HostCable(const Context& context, PortId port, fabric::Inbox& inbox)
+      : SwitchSurroundings(context),
+        host_(context.link_at(port).lower),
+        port_(port),
+        inbox_(inbox),
+        harms_(context.channel.host_harms()),
+        witness_(*this, {}),
+        backplane_{context.run.hardware,       context.sources,     *this, witness_,
+                   context.enclosure.frames(), physics::Stamps::phy},
+        cable_(backplane_, host_, context.is_tapped(port)) {}
+
+  NodeId host() const { return host_.node; }
+  physics::Cable& cable() { return cable_; }
+
+ private:
+  void carry(PortId /*port*/, physics::Departure&& departure) override {
+    inbox_.receive(std::move(departure.frame), departure.arrives);
+  }
+  void tap(PortId /*port*/, TrueTime arrives, Bytes frame) override { tap_at(port_, arrives, frame); }
+  void write(const evidence::Record& record) override {
+    harms_.write(rig::bytes_of(HostHarm{host_.node, std::get<evidence::Harmed>(record.fact)}));
+  }
+
+  show::LinkEnd host_;
+  PortId port_;
+  fabric::Inbox& inbox_;
+  rig::Ring harms_;
+  recording::Witness witness_;
+  physics::Backplane backplane_;
+  physics::Cable cable_;
+};
+
+physics::ChassisSpec spec_for(const Context& context) {
+  const ProbeChannel::Header& header = context.channel.header();
+  physics::ChassisSpec spec{.node = header.node, .seed = context.run.seed, .power_up = header.power_up};
+  // A chassis counts its calendar from true time zero.
+  spec.power_up.calendar_error -= context.run.epoch - TrueTime{};
+  spec.build = os::build_name();
+  for (PortId port = 0; port < context.enclosure.plan().ports.size(); ++port) {
+    if (context.is_tapped(port)) spec.pcap_ports.push_back(port);
+  }
+  return spec;
+}
+
+class ModelledHardware final : public switching::Hardware, SwitchSurroundings, evidence::Sink {
+ public:
+  ModelledHardware(const Context& context, TrueTime now)
+      : SwitchSurroundings(context),
+        orders_(context.channel.orders()),
+        records_(context.channel.evidence(0)),
+        chassis_(context.run.hardware, context.sources, spec_for(context), *this, *this, context.enclosure.frames()) {
+    chassis_.move_to(now);
+  }
+
+  const platform::Platform& platform() const override { return chassis_.platform(); }
+  fabric::PortBank& ports() override { return chassis_.ports(); }
+  fabric::Line& input_line(PortId port) override {
+    return host_cables_.try_emplace(port, context_, port, ports().inbox(port)).first->second.cable();
+  }
+
+  void begin_turn(TrueTime now) override {
+    chassis_.move_to(now);
+    orders_.read([this](Bytes message) { obey(rig::take_value<NodeOrder>(message)); });
+  }
+
+  void seat(std::unique_ptr<platform::Node> node) override { chassis_.seat(std::move(node)); }
+  void deliver(fabric::PortRange from, TrueTime now) override { chassis_.deliver(from, now); }
+  void run() override { chassis_.run(); }
+  TrueTime next_run() const override { return std::min(chassis_.next_run(), chassis_.now() + kOrdersInterval); }
+  void finish(TrueTime now) override { chassis_.settle(now); }
+
+ private:
+  void obey(const NodeOrder& given) {
+    if (given.node != context_.channel.header().node) return obey_for_host(given);
+    const auto* carrier = std::get_if<physics::SetCarrier>(&given.order);
+    carrier != nullptr ? context_.enclosure.set_enabled(carrier->port, carrier->up)
+                       : chassis_.obey(given.order, chassis_.now());
+  }
+
+  void obey_for_host(const NodeOrder& given) {
+    for (auto& [port, each] : host_cables_) {
+      if (each.host() != given.node) continue;
+      if (const auto* ended = std::get_if<physics::EndFault>(&given.order)) each.cable().end_fault(ended->id);
+      const auto* fault = std::get_if<physics::BeginLinkFault>(&given.order);
+      if (fault == nullptr || fault->port != context_.link_at(port).lower.port) continue;
+      const Random random = physics::draws(context_.run.seed, physics::Draw::link_fault, given.node).fork(fault->id);
+      each.cable().begin_fault(*fault, random, chassis_.now());
+    }
+  }
+
+  void carry(PortId port, physics::Departure&& departure) override {
+    context_.enclosure.carry(port, std::move(departure.frame), departure.arrives, departure.tag);
+  }
+  void tap(PortId port, TrueTime arrives, Bytes frame) override { tap_at(port, arrives, frame); }
+
+  // The launcher knows when the power came, and writes that itself.
+  void write(const evidence::Record& record) override {
+    if (!std::holds_alternative<evidence::Boot>(record.fact)) records_.write(record);
+  }
+
+  rig::Ring orders_;
+  rig::RecordWriter records_;
+  physics::Chassis chassis_;
+  std::map<PortId, HostCable> host_cables_;
+};
+
+}  // namespace
+
+Result<SwitchProbes> SwitchProbes::attach(std::span<const int> descriptors) {
+  SwitchProbes probes;
+  for (const int descriptor : descriptors) {
+    Result<ProbeChannel> channel = ProbeChannel::attach(Descriptor(descriptor));
+    if (!channel) return tl::unexpected(channel.error());
+    probes.channels_.push_back(std::move(*channel));
+  }
+  return SharedMemory::map(Descriptor(probes.channels_.front().header().run))
+      .and_then([](const SharedMemory& memory) { return rig::restore<SharedRun>(memory.bytes()); })
+      .map([&](SharedRun&& run) {
+        probes.run_ = std::move(run);
+        // A cable names the packets that it harms, and never looks at their sound.
+        for (show::Stream& stream : probes.run_.hardware.streams) stream.wav.clear();
+        return std::move(probes);
+      });
+}
+
+const ProbeChannel* SwitchProbes::channel_of(NodeId node) const {
+  const auto found = std::ranges::find(channels_, node, [](const ProbeChannel& it) { return it.header().node; });
+  return found == channels_.end() ? nullptr : &*found;
+}
+
+Result<> SwitchProbes::run(std::vector<switching::SwitchPlan> plans, switching::Options options,
+                           const std::function<bool()>& stop) const {
+  prctl(PR_SET_NAME, "corvane");
+  const Result<physics::Sources> sources = physics::Sources::load(run_.hardware, plans.front().keys.plant_id);
+  if (!sources) return tl::unexpected(sources.error());
+  for (switching::SwitchPlan& plan : plans) {
+    if (channel_of(plan.node) == nullptr) return fail("{} has no --probe", plan.name);
+    // A rehearsal opens none of the machine's interfaces.
+    for (PortId port = 0; port < plan.ports.size(); ++port) {
+      if (plan.config.ports[port] == fabric::PortKind::guest) plan.ports[port].link = {};
+    }
+  }
+  options.make_hardware = [&](switching::Enclosure& enclosure, TrueTime now) {
+    return std::make_unique<ModelledHardware>(Context{run_, *sources, *channel_of(enclosure.plan().node), enclosure},
+                                              now);
+  };
+  return switching::run_switches(std::move(plans), options,
+                                 [&] { return channels_.front().header().run_is_over || stop(); });
+}
+
+}  // namespace corvane::installed
