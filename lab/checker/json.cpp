@@ -52,12 +52,27 @@ Json what_ran(const evidence::Manifest& run, const evidence::Measurements& measu
           {"routes", run.show.routes.size()}};
 }
 
+/// From when until when packets were missed. Misses that lie under half a second apart count as one burst.
+Json bursts_of(const Spans& missed) {
+  constexpr std::size_t kMostBursts = 100;
+  constexpr double kQuietS = 0.5;
+  std::vector<std::array<double, 2>> bursts;
+  for (const Span& span : missed) {
+    const double from = seconds(start_of(span) - TrueTime{});
+    if (bursts.empty() || (from - bursts.back()[1] >= kQuietS && bursts.size() < kMostBursts))
+      bursts.push_back({from, from});
+    bursts.back()[1] = seconds(end_of(span) - TrueTime{});
+  }
+  return bursts;
+}
+
 Json figures(const Report& report, const evidence::Measurements& measured) {
   const MediaFigures& media = report.media;
   const ClockFigures& clocks = report.clocks;
   return {{"packets_played", media.packets_played},
           {"avoidable_gaps", media.avoidable_gaps},
           {"missed_deadlines_s", in_s(media.missed_deadlines)},
+          {"missed_bursts_s", bursts_of(media.missed_deadlines)},
           {"gaps_true", media.gaps_true},
           {"gaps_reported", media.gaps_reported},
           {"damaged_frames", media.damaged_frames},
@@ -69,6 +84,8 @@ Json figures(const Report& report, const evidence::Measurements& measured) {
           {"largest_step_ns", in_ns(clocks.largest_step)},
           {"election_s", in_s(clocks.election)},
           {"cold_start_s", in_s(report.cold_start)},
+          {"all_playing_s", in_s(report.all_playing)},
+          {"last_started_s", in_s(measured.last_started)},
           {"power_on_to_playing_s", in_s(report.power_on_to_playing)},
           {"power_on_to_last_route_s", in_s(report.power_on_to_last_route)},
           {"unexcused_unlocked_s", in_s(clocks.unexcused_unlocked)},
@@ -82,10 +99,13 @@ Json figures(const Report& report, const evidence::Measurements& measured) {
           {"route_ack_ms", in_ms(report.route_ack)},
           {"latency_needed_ms", in_ms(media.latency_needed)},
           {"host_stall_ms", in_ms(measured.host_stall)},
+          {"host_withheld_s", in_s(measured.host_withheld)},
           {"deliveries_per_s", static_cast<double>(media.deliveries) / seconds(measured.duration)},
           {"datagrams_lost", measured.datagrams_lost ? Json(*measured.datagrams_lost) : Json()},
           {"warnings", measured.warnings},
           {"cores", or_null(measured.cores)},
+          {"switch_cores", or_null(measured.switch_cores)},
+          {"launcher_cores", or_null(measured.launcher_cores)},
           {"memory_mib", or_null(measured.memory_mib)}};
 }
 
@@ -126,8 +146,8 @@ Json between_machines(const FleetFigures& fleet, const show::Show& show) {
 void add_field_account(Json& out, const FieldAccount& field) {
   for (const char* unknown :
        {"timestamps", "seed", "wall_s", "switches", "audio_streams", "video_streams", "routes", "avoidable_gaps",
-        "missed_deadlines_s", "damaged_frames", "echo_s", "unexcused_unlocked_s", "all_locked_at_end", "bounds_claimed",
-        "bounds_exceeded", "deliveries_per_s"})
+        "missed_deadlines_s", "missed_bursts_s", "damaged_frames", "echo_s", "unexcused_unlocked_s",
+        "all_locked_at_end", "bounds_claimed", "bounds_exceeded", "deliveries_per_s"})
     out[unknown] = nullptr;
   out["gaps_sent"] = field.gaps_sent;
   out["gaps_not_sent"] = field.gaps_not_sent;

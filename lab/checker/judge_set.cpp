@@ -24,6 +24,8 @@ bool names_no_packet(const evidence::Fact& fact, const CheckContext& context) {
       fact);
 }
 
+bool has_installed_nodes(const evidence::Manifest& run) { return run.world == "native" || run.world == "installed"; }
+
 }  // namespace
 
 // A packet is handed over within the latency, and its run is written within kLongestRun of that.
@@ -39,7 +41,7 @@ void JudgeSet::hear(NodeId node, const evidence::Record& record) {
   const ReportedStatus testimony{node, *life, record.at, record.fact};
   // No receiver can compare such a stream with its source. The rig's nodes read no file for it.
   if (const auto* sent = testimony.as<evidence::Carries>(); sent && context_.is_device(node) &&
-                                                            context_.report.manifest.world == "native" &&
+                                                            has_installed_nodes(context_.report.manifest) &&
                                                             context_.versions.is_always_a_file(sent->stream))
     context_.report[Promise::play].add({record.at, context_.name(node), "sent the test signal in place of a WAV file"});
   if (const auto* clock = testimony.as<evidence::ClockReading>()) {
@@ -78,6 +80,7 @@ void JudgeSet::finish() {
   play_.finish();
 
   std::optional<TrueTime> up = play_.all_playing();
+  if (up) context_.report.all_playing = *up - TrueTime{};
   const bool must_lock = !has_coarse_stamps(context_.report.manifest);
   for (NodeId node = 0; must_lock && node < context_.node_count() && up; ++node) {
     if (!context_.is_device(node) || !context_.versions.at_start(node)) continue;

@@ -121,6 +121,7 @@ struct Report {
   ClockFigures clocks;
   FleetFigures fleet;
   RouteFigures routes;
+  std::optional<Duration> all_playing;             ///< until every route has played
   std::optional<Duration> cold_start;              ///< until every device has locked and every route has played
   std::optional<Duration> power_on_to_playing;     ///< the slowest, of devices powered on in mid-show
   std::optional<Duration> power_on_to_last_route;  ///< the same, with any wait for an absent controller

@@ -60,6 +60,7 @@ std::vector<std::pair<std::string, std::string>> field_figures(const Report& rep
 
 std::string where(const evidence::Manifest& run) {
   if (run.world == "native") return "network namespaces";
+  if (run.world == "installed") return "installed nodes";
   return run.world == "lockstep" ? run.world : "the " + run.world;
 }
 
@@ -188,6 +189,11 @@ std::vector<std::pair<std::string, std::string>> other_figures(const Report& rep
     figures.emplace_back(report.manifest.machines > 1 ? counted(report.manifest.machines, "machine") : "Machine",
                          fmt::format("{:.1f} cores and {:.0f} MiB for {}{}", *measured->cores, *measured->memory_mib,
                                      in_words(measured->wall), worst("; it stalled for up to", measured->host_stall)));
+    if (measured->switch_cores && measured->launcher_cores) {
+      const double nodes = *measured->cores - *measured->switch_cores - *measured->launcher_cores;
+      figures.emplace_back("Cores", fmt::format("{:.1f} for hosts, {:.1f} for switches, {:.1f} for the launcher", nodes,
+                                                *measured->switch_cores, *measured->launcher_cores));
+    }
   }
   std::ranges::copy(in_words(report.fleet, report.manifest.show), std::back_inserter(figures));
   if (const auto& measured = report.manifest.measured) {

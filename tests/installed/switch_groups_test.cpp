@@ -1,0 +1,81 @@
+// Which switches share a process, and which cores the processes get.
+#include "installed/switch_groups.hpp"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "scenario/load.hpp"
+#include "show/tree.hpp"
+
+namespace corvane::installed {
+namespace {
+
+class Stenholt : public testing::Test {
+ protected:
+  std::vector<SwitchGroup> groups_for(const std::string& name, std::uint64_t seed = 1) const {
+    const show::Scenario scenario = show::load_scenario(CORVANE_SOURCE_DIR "/scenarios/" + name, show_).value();
+    return group_switches(show_, switches_stopped_by(show_, scenario, seed));
+  }
+  bool is_alone(const std::vector<SwitchGroup>& groups, const std::string& name) const {
+    return std::ranges::count(groups, SwitchGroup{show::find_node(show_, name).value()}) == 1;
+  }
+  static std::vector<os::Core> cores(std::size_t count) {
+    std::vector<os::Core> all(count);
+    std::iota(all.begin(), all.end(), 0);
+    return all;
+  }
+
+  show::Show show_ = show::load_show(CORVANE_SOURCE_DIR "/shows/stenholt.toml").value();
+};
+
+TEST_F(Stenholt, EverySwitchIsInOneGroupOfItsOwnNetwork) {
+  std::multiset<NodeId> seen;
+  for (const SwitchGroup& group : groups_for("clock-wars.toml")) {
+    seen.insert(group.begin(), group.end());
+    for (const NodeId node : group) EXPECT_EQ(show_.nodes[node].network, show_.nodes[group.front()].network);
+  }
+  EXPECT_TRUE(std::ranges::equal(seen, all_switches(show_)));
+}
+
+TEST_F(Stenholt, OnAQuietNightEachNetworkHasAFewProcesses) {
+  const std::vector<SwitchGroup> groups = groups_for("quiet.toml");
+  EXPECT_GE(groups.size(), 2 * 3);
+  EXPECT_LE(groups.size(), 2 * 7);
+}
+
+TEST_F(Stenholt, ASwitchThatTheScenarioKillsHasAProcessToItself) {
+  EXPECT_FALSE(is_alone(groups_for("quiet.toml"), "core-red"));
+  EXPECT_TRUE(is_alone(groups_for("bad-night.toml"), "core-red"));
+  EXPECT_FALSE(is_alone(groups_for("bad-night.toml"), "core-blue"));
+}
+
+TEST_F(Stenholt, SoHasOneThatIsDrawnFromTheSeedAndFrozen) {
+  const std::vector<std::string> words{"freeze", "role=leaf-switch", "network=red", "pick=any", "for=1s"};
+  const show::Scenario scenario{.events = {show::parse_event(words, show_).value()}};
+  const show::Target& target = std::get<show::NodeEvent>(scenario.events.front().action).target;
+  for (std::uint64_t seed = 1; seed < 10; ++seed) {
+    const NodeId frozen = show::resolve_nodes(show_, target, {seed}).at(0);
+    EXPECT_TRUE(is_alone(group_switches(show_, switches_stopped_by(show_, scenario, seed)), show_.nodes[frozen].name));
+  }
+}
+
+TEST_F(Stenholt, NoCoreCarriesSwitchesOfBothNetworks) {
+  const CorePlan plan = plan_cores(show_, groups_for("bad-night.toml"), cores(32), true);
+  std::map<os::Core, std::set<Leg>> carried;
+  for (const NodeId node : all_switches(show_)) {
+    for (const os::Core core : plan.places[node].cores) carried[core].insert(show_.nodes[node].network);
+  }
+  for (const auto& [core, networks] : carried) EXPECT_EQ(networks.size(), 1) << core;
+}
+
+TEST_F(Stenholt, GetsNoRealTimePriorityOnAMachineThatItWouldLockUp) {
+  const auto is_ordinary = [](const CorePlan::Place& place) { return place.priority == os::Priority::ordinary; };
+  const std::vector<SwitchGroup> groups = groups_for("quiet.toml");
+  EXPECT_TRUE(std::ranges::all_of(plan_cores(show_, groups, cores(4), true).places, is_ordinary));
+  EXPECT_TRUE(std::ranges::all_of(plan_cores(show_, groups, cores(32), false).places, is_ordinary));
+  EXPECT_FALSE(std::ranges::all_of(plan_cores(show_, groups, cores(32), true).places, is_ordinary));
+}
+
+}  // namespace
+}  // namespace corvane::installed
