@@ -284,6 +284,34 @@ def test_nmos_gives_the_port_that_a_senders_packets_come_from_though_its_address
     assert len(seen) == 4
 
 
+def test_nmos_plays_our_stream_only_for_a_source_address_that_its_sender_has(hall):
+    plant = EditedPlant(hall, MUSIC, "")
+    plant.start_controller(None, "--nmos", "serve")
+    plant.machines["box"].ip("address flush dev red", "address add 10.1.0.77/24 dev red")
+    plant.start_device("amp")
+    box = plant.start_device("box")
+
+    def nmos(path, *options):
+        return json.loads(plant.machines["control"].run("curl", "-s", *options, f"http://{API}/x-nmos/{path}").stdout)
+
+    sender = "connection/v1.1/single/senders/" + nmos("node/v1.3/senders")[0]["id"]
+    receiver = next(each["id"] for each in nmos("node/v1.3/receivers") if each["label"].startswith("amp:1"))
+    red = lambda: nmos(f"{sender}/active")["transport_params"][0]
+    box.await_that(lambda: red()["source_port"] != 0 and plant.ask("route", "list").returncode == 0)
+
+    def activate(source):
+        legs = [{"multicast_ip": red()["destination_ip"], "source_ip": source}, {"rtp_enabled": False}]
+        patch = {"master_enable": True, "transport_params": legs, "activation": {"mode": "activate_immediate"}}
+        options = "-X", "PATCH", "-H", "content-type: application/json", "-d", json.dumps(patch)
+        return nmos(f"connection/v1.1/single/receivers/{receiver}/staged", *options)
+
+    box.await_that(lambda: activate("10.1.0.200").get("code") != 503)
+    assert "music" not in plant.ask("route", "list").stdout
+    assert "source_ip" in activate("10.1.0.200")["error"]
+    box.await_that(lambda: "error" not in activate("10.1.0.77"))
+    assert "music" in plant.ask("route", "list").stdout
+
+
 def test_nodes_with_a_show_file_start_though_a_wav_has_gone_and_the_sender_plays_it_once_it_is_back(hall):
     plant = EditedPlant(hall, MUSIC, '{ stream = "music", to = "amp" }')
     plant.start_controller()

@@ -72,8 +72,8 @@ void Connections::count_salvos() {
 
 void Connections::begin(const Ticket& ticket) {
   if (ticket->terminal->kind == Kind::receiver)
-    ticket->stream =
-        own_stream_in(service_.show, service_.plant_id, resolved(service_.show, *ticket->terminal, ticket->staged));
+    ticket->stream = own_stream_in(service_.show, service_.plant_id, devices_,
+                                   resolved(service_.show, *ticket->terminal, ticket->staged));
   edit_of(*ticket);  // so that a mistake is refused now, and not when its time comes
   if (!time_) return ticket->done({503, kNoTime});
   Json& activation = ticket->staged["activation"];
@@ -353,8 +353,8 @@ void Connections::note_active(const Ticket& ticket) {
   if (route) note_cut(terminal.node, route->output, notes.channels);
   if (route && ticket->cuts && ticket->cuts->output < terminal.index)
     note_cut(terminal.node, ticket->cuts->output, ticket->cuts->channels);
-  const bool has_moved =
-      route && ticket->stream && own_stream_in(service_.show, service_.plant_id, notes.active) != *ticket->stream;
+  const bool has_moved = route && ticket->stream &&
+                         own_stream_in(service_.show, service_.plant_id, devices_, notes.active) != *ticket->stream;
   // One of the show's own streams is taken on both legs, however few were asked for.
   if (route)
     notes.active["transport_params"] = parameters_of(service_.show, catalogue_, terminal, route)["transport_params"];

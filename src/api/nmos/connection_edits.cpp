@@ -234,7 +234,8 @@ std::optional<control::Edit> Connections::edit_of(const Activation& activation) 
   std::optional<media::Route> before = route_before(terminal);
   if (before && before->output == terminal.index) before->channels = channels_again(activation, *before);
   const Json parameters = resolved(service_.show, terminal, activation.staged);
-  const Uid own = activation.stream ? *activation.stream : own_stream_in(service_.show, service_.plant_id, parameters);
+  const Uid own =
+      activation.stream ? *activation.stream : own_stream_in(service_.show, service_.plant_id, devices_, parameters);
   control::Edit edit = edit_for(service_.show, terminal, parameters, own, before ? &*before : nullptr);
   for (const control::ListedRoute& part : parts_before(terminal)) keep_name(part, edit);
   if (edit.verb != control::Verb::remove || !whole) return edit;

@@ -120,6 +120,10 @@ PerLeg<media::Flow> flows_in(const Json& parameters) {
   return flows;
 }
 
+bool names_a_source(const PerLeg<media::Flow>& flows) {
+  return flows.red.source != wire::Ipv4{} || flows.blue.source != wire::Ipv4{};
+}
+
 /// For a group that is joined without an SDP: one channel of L24, as a receiver is one output, or the show's pictures.
 media::Stream presumed_stream(const show::Show& show, bool for_display) {
   if (!for_display) return {.format = media::AudioFormat{1}, .dialect = {{media::Dialect::kPresumed, 24}}};
@@ -148,12 +152,30 @@ media::Stream choose_stream(const show::Show& show, const show::Node& device, co
   stream.flows = flows;
   if (const Result<> sound = media::check_foreign(stream); !sound) throw BadRequest{sound.error().message};
   for (const show::Stream& own : show.streams) {
-    require(own.removed || !media::shares_a_group(stream, own.media),
-            "that group carries the show's own {}, which is not as described; send to another", own.name);
+    if (own.removed || !media::shares_a_group(stream, own.media)) continue;
+    require(!names_a_source(flows) || !file["data"].is_null(),
+            "that group carries the show's own {}, whose sender is not known to have that source_ip; for our stream "
+            "leave source_ip out, and send another's to another group",
+            own.name);
+    throw BadRequest{
+        fmt::format("that group carries the show's own {}, which is not as described; send to another", own.name)};
   }
   edit.stream = dotted((flows.red.exists() ? flows.red : flows.blue).group.address);
   edit.foreign = stream;
   return stream;
+}
+
+/// Whether each source that `flows` name is the sender of `own`. Where the show gives that no address, it goes by where
+/// the sender was last heard, and is empty if it has not been.
+std::optional<bool> names_its_source(const PerLeg<media::Flow>& flows, const show::Stream& own,
+                                     std::span<const control::ListedDevice> devices) {
+  if (!names_a_source(flows) || names_a_source(own.media.flows)) return true;
+  const auto sender = std::ranges::find(devices, own.sender, &control::ListedDevice::node);
+  if (sender == devices.end() || !sender->addresses) return std::nullopt;
+  return std::ranges::all_of(kLegs, [&](Leg leg) {
+    const wire::Ipv4 named = flows[leg].source;
+    return named == wire::Ipv4{} || named == sender->addresses->red || named == sender->addresses->blue;
+  });
 }
 
 /// One of the show's own stays itself, whatever an apply does to its format or its addresses.
@@ -285,7 +307,8 @@ Json with_present_port(const show::Show& show, const Terminal& terminal, Json pa
   return parameters;
 }
 
-Uid own_stream_in(const show::Show& show, std::uint32_t plant, const Json& parameters) {
+Uid own_stream_in(const show::Show& show, std::uint32_t plant, std::span<const control::ListedDevice> devices,
+                  const Json& parameters) {
   if (parameters["master_enable"] == false) return 0;
   const PerLeg<media::Flow> flows = flows_in(parameters);
   const Json& file = parameters["transport_file"];
@@ -295,8 +318,10 @@ Uid own_stream_in(const show::Show& show, std::uint32_t plant, const Json& param
     if (!media::would_receive(flows, own.media)) continue;
     // A file that was staged for other groups says nothing of these.
     const bool is_described = described && media::shares_a_group(*described, own.media);
-    if (is_described && described->uid == own.media.uid && described->sender == plant) return own.media.uid;
-    if (own.removed) continue;
+    const std::optional<bool> is_its_source = names_its_source(flows, own, devices);
+    if (is_described && described->uid == own.media.uid && described->sender == plant && is_its_source != false)
+      return own.media.uid;
+    if (own.removed || is_its_source != true) continue;
     if (!is_described ||
         media::tells_of({0, described->format, flows, described->dialect, 0, described->sender}, own.media, plant))
       found = own.media.uid;

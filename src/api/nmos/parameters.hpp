@@ -39,7 +39,8 @@ Json with_present_port(const show::Show& show, const Terminal& terminal, Json pa
 
 /// The show's stream that a receiver's resolved parameters ask for, or zero. It may have been removed. Throws
 /// BadRequest.
-Uid own_stream_in(const show::Show& show, std::uint32_t plant, const Json& parameters);
+Uid own_stream_in(const show::Show& show, std::uint32_t plant, std::span<const control::ListedDevice> devices,
+                  const Json& parameters);
 
 /// The edit that they ask for, where they meant `own` and `feeding` has its output now. Throws BadRequest.
 control::Edit edit_for(const show::Show& show, const Terminal& receiver, const Json& parameters, Uid own,
