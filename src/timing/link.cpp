@@ -238,6 +238,10 @@ void Link::add(const TimedSync& sync) {
   estimator_.check(sync.we_received, offset_by(sync));
 }
 
+void Link::check(const Exchange& exchange) {
+  if (estimator_.has_started()) estimator_.confirm_contradiction(sample_of(exchange));
+}
+
 double Link::offset_by(const TimedSync& sync) const {
   const auto inward = static_cast<double>(sync.they_sent.ns - sync.we_received.ns - origin_);
   return inward + (classifier_.delay().lately() + calibration_) / 2;

@@ -46,6 +46,12 @@ class Link {
   /// Takes a Sync that no Delay_Req may follow.
   void add(const TimedSync& sync);
 
+  /// True if the last such Sync was beyond the model's bound. Only an exchange can tell a small step from a queue.
+  bool is_contradicted() const { return estimator_.is_contradicted(); }
+
+  /// Takes the exchange that was made to tell which. It can widen the bound, but never moves the model.
+  void check(const Exchange& exchange);
+
   /// The neighbour's oscillator has a new origin. What is known of the cable stays.
   void forget_oscillator() {
     estimator_.stop();

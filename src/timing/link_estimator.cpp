@@ -101,6 +101,13 @@ void LinkEstimator::check(LocalTime at, double offset) {
   check_ = Check{at, error, square(std::min(2 * apart / coasted, drift_ppb_ * coasted) / 5)};
 }
 
+void LinkEstimator::confirm_contradiction(const LinkSample& sample) {
+  const double apart = std::abs(residual(sample));
+  const double explained = std::abs(sample.round_trip - delay().least()) / 2 + sample.slack;
+  if (is_contradicted_ && apart - explained > error_at(sample.at))
+    contradiction_ = std::max(contradiction_, apart + explained + classifier_.stamp_error());
+}
+
 void LinkEstimator::start(const LinkSample& sample, double excess) {
   kalman_.restart({sample.at, sample.offset, classifier_.variance_of(sample) + square(excess / 2)});
   started_ = true;

@@ -298,13 +298,17 @@ News Port::take_stock_sync(LocalTime now) {
   if (!take_turn(master_.sync_due, kInterval, now)) return {.from = &from};
   if (take_turn(master_.request_due, from.request_interval(), now)) return {.from = &from, .sync = true};
   const TimedSync& sync = *master_.requester.latest_sync();
-  if (from.link().may_have_stepped(sync) &&
-      take_turn(master_.early_request_due, kRequestsPerEarlyOne * from.request_interval(), now)) {
+  const bool is_far_out = from.link().may_have_stepped(sync);
+  if (is_far_out && take_turn(master_.early_request_due, kRequestsPerEarlyOne * from.request_interval(), now)) {
     master_.request_due = now + from.request_interval();
     return {.from = &from, .sync = true};
   }
   from.link().add(sync);
-  return {.from = &from, .exchange = true};
+  // A smaller step does not restart the model, which would be the worse for an exchange so soon after the last.
+  const bool checks = !is_far_out && from.link().is_contradicted() &&
+                      take_turn(master_.check_due, kRequestsPerEarlyOne * from.request_interval(), now);
+  if (checks) master_.checked_sync = sync.we_received;
+  return {.from = &from, .exchange = true, .sync = checks};
 }
 
 News Port::departed(Ticket ticket, LocalTime at) {
@@ -318,7 +322,11 @@ News Port::departed(Ticket ticket, LocalTime at) {
 
 News Port::Upstream::finish(const std::optional<Exchange>& exchange) {
   if (!exchange || neighbour->life() != life) return {};
-  neighbour->measure(*exchange);
+  if (exchange->we_received == checked_sync) {
+    neighbour->link().check(*exchange);
+  } else {
+    neighbour->measure(*exchange);
+  }
   echo = Echo{life, mirrored(*exchange)};
   return {.from = neighbour, .exchange = true};
 }
@@ -326,7 +334,7 @@ News Port::Upstream::finish(const std::optional<Exchange>& exchange) {
 void Port::Upstream::follow(Neighbour* other, LocalTime now) {
   neighbour = other;
   life = other ? other->life() : 0;
-  since = request_due = early_request_due = sync_due = now;
+  since = request_due = early_request_due = check_due = sync_due = now;
   address = {};
   requester.reset();
   echo.reset();

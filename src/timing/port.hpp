@@ -110,8 +110,10 @@ class Port {
     Life life = 0;
     LocalTime since;
     std::optional<Echo> echo;
-    LocalTime request_due;  ///< this and the next two are for a stock master
+    LocalTime request_due;  ///< this and the rest are for a stock master
     LocalTime early_request_due;
+    LocalTime check_due;
+    std::optional<LocalTime> checked_sync;  ///< the arrival of the Sync whose exchange goes to Link::check()
     LocalTime sync_due;
 
     void follow(Neighbour* other, LocalTime now = {});

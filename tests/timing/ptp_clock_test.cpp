@@ -188,6 +188,42 @@ TEST(AStockMaster, ThatStepsFarBetweenRareDelayReqsGivesNoFalseBound) {
   }
 }
 
+TEST(AStockMaster, ThatStepsALittleGivesNoFalseBoundFromItsNextSyncOn) {
+  for (const std::int8_t log_interval : {-3, -2, 0, 2, 3}) {
+    for (const Duration step : {1us, -1us, 3us, -3us, 15us, -15us, 25us, -25us, 44us, -44us}) {
+      for (int phase = 0; phase < 8; ++phase) {
+        Bench bench(ClockRole::device, ElectionKind::stock);
+        bench.log_request_interval = log_interval;
+        bench.serve_for(64s + phase * 9 * kInterval);
+        bench.their_step = step;
+        for (int pulse = 0; pulse < 240; ++pulse) {
+          bench.serve_for(kInterval);
+          const Duration bound = bench.clock.status().bound;
+          if (bench.error() <= bound) continue;
+          ADD_FAILURE() << "interval " << int{log_interval} << ", step " << step.count() << ", phase " << phase
+                        << ", pulse " << pulse << ": " << bench.error().count() << " ns, bound " << bound.count();
+          break;
+        }
+      }
+    }
+  }
+}
+
+TEST(AStockMaster, WhoseSyncsQueueALittleNowAndThenKeepsItsLockAndGetsFewMoreDelayReqs) {
+  for (const int pulses_apart : {5, 67, 301}) {
+    Bench bench(ClockRole::device, ElectionKind::stock);
+    bench.log_request_interval = 0;
+    bench.serve_for(20s);
+    bench.requests.clear();
+    for (int pulse = 0; pulse < 8 * 320; ++pulse) {
+      bench.sync_delay = pulse % pulses_apart == 0 ? 12us : 0us;
+      bench.serve_for(kInterval);
+      ASSERT_EQ(bench.clock.status().state, LockState::locked) << pulses_apart << " " << pulse;
+    }
+    EXPECT_LE(bench.requests.size(), 330);
+  }
+}
+
 TEST(AStockMaster, WhoseSyncsOftenQueueGetsHardlyMoreDelayReqsThanItAllows) {
   Bench bench(ClockRole::device, ElectionKind::stock);
   bench.log_request_interval = 0;
