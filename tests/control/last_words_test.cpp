@@ -79,8 +79,8 @@ TEST_F(Words, AnArmedDelayDoesNotCarryOutASwapThatWasWithdrawn) {
 
 TEST_F(Words, ARackThatWasAwayTakesArmedChangesInOrderOfTime) {
   restart_without(1);
-  ask(timed(4s, {add(0, 0, 1), add(1, 0, 1)}));
-  ask(timed(1s, {add(0, 0, 2), add(1, 0, 2)}));
+  for (const int rack : {0, 1}) ask(timed(4s, {add(rack, 0, 1)}));
+  for (const int rack : {0, 1}) ask(timed(1s, {add(rack, 0, 2)}));
   model.run_for(4s);
   model.node(1).power_on();
   model.run_for(2s);
@@ -91,10 +91,12 @@ TEST_F(Words, ARackThatWasAwayTakesArmedChangesInOrderOfTime) {
 TEST_F(Words, ARackThatWasAwayTakesEachEditOnTheSameSideOfAnArmedChangeAsItsTwin) {
   ask(timed(5s, {add(0, 4, 5), add(1, 4, 5)}));
   restart_without(1);
-  ask(timed(2s, {add(0, 0, 1), add(1, 0, 1)}));
-  for (const int mix : {2, 3}) ask(Patch{{add(0, 0, mix), add(1, 0, mix), add(0, 4, mix), add(1, 4, mix)}});
-  model.run_for(2s);
-  ask(Patch{{delay(0, 0, 48), delay(1, 0, 48)}});
+  for (const int rack : {0, 1}) ask(timed(2s, {add(rack, 0, 1)}), 0s);
+  for (const int mix : {2, 3}) {
+    for (const int rack : {0, 1}) ask(Patch{{add(rack, 0, mix), add(rack, 4, mix)}}, 100ms);
+  }
+  model.run_for(3s);
+  for (const int rack : {0, 1}) ask(delay(rack, 0, 48), 100ms);
   model.node(1).power_on();
   model.run_for(2s);
   EXPECT_EQ(playing(0), (Feeds{delayed(stereo(0, 1), 48), stereo(4, 5)}));
@@ -119,11 +121,12 @@ TEST_F(Words, AnEditThatALeaderTookBeforeItKnewTheTimeStillComesBeforeALaterArme
 }
 
 TEST_F(Words, ANewLeaderMovesNoScenePastAnArmedChangeForARackThatWasAway) {
+  ASSERT_EQ(ask(SaveScene{"first", {}, std::vector{add(0, 0, 1), add(1, 0, 1)}}).outcome, Outcome::acknowledged);
   cut(1);
   model.controller().reboot();
   model.run_for(2s);
-  ask(Patch{{add(0, 0, 1), add(1, 0, 1)}, true});
-  ask(timed(1s, {add(0, 0, 2), add(1, 0, 2)}), 2s);
+  ASSERT_EQ(ask(RecallScene{"first"}).outcome, Outcome::pending);
+  for (const int rack : {0, 1}) ask(timed(1s, {add(rack, 0, 2)}), 2s);
   model.controller().reboot();
   mend(1);
   EXPECT_EQ(playing(0), Feeds{stereo(0, 2)});

@@ -108,6 +108,26 @@ TEST_F(ANewLeader, ConfirmsNoRouteUnderANameThatItsSenderTooMayHaveMissedAChange
   EXPECT_EQ(standing(0, 0), Standing::acknowledged);
 }
 
+TEST_F(ANewLeader, RunsNoPartOfSuchAnEditThoughNothingProvesItsStoreOld) {
+  const Contents before_the_lock = model.store().contents;
+  ASSERT_EQ(ask(set(1, Setting::lock, 1)).outcome, Outcome::acknowledged);
+  cut(1);
+  start_on(before_the_lock, 10s);
+  Request patch = ticketed(at_both(1));
+  const Reply waiting = ask(patch, 2s);
+  EXPECT_EQ(waiting.outcome, Outcome::unavailable);
+  EXPECT_THAT(waiting.reason, HasSubstr(rack(1)));
+
+  Patch mute = set(0, Setting::mute, 1);
+  mute.settings.push_back(set(1, Setting::mute, 1).settings.front());
+  ask(ticketed(mute), 100ms);
+  EXPECT_TRUE(is_muted(0, 0));
+
+  mend(1);
+  EXPECT_EQ(retry(patch).refusal, Refusal::locked);
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
+}
+
 /// Rack 1 misses a request that rack 0 takes, and the store is then lost.
 class ALateRetry : public ANewLeader {
  protected:

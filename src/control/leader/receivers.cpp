@@ -197,10 +197,6 @@ const Mirror* Receivers::unheard() const {
   return nullptr;
 }
 
-bool Receivers::may_soon_be_live(const Mirror& mirror, LocalTime now) const {
-  return now - opened_ < kTimeToBeHeard || (mirror.link().reachable(now) && (!is_founded_ || runs_the_show(mirror)));
-}
-
 void Receivers::note_cut_off(bool is_cut_off, LocalTime now) {
   std::erase_if(beyond_a_split_,
                 [this](Uid uid) { return !at(uid).may_have_changed_leader() || at(uid).device().removed; });

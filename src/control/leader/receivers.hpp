@@ -61,8 +61,6 @@ class Receivers {
 
   /// A receiver that has not been live under this leader. Null if there is none.
   const Mirror* unheard() const;
-  /// Whether this leader has only just begun, or is attaching that receiver.
-  bool may_soon_be_live(const Mirror& mirror, LocalTime now) const;
 
   /// This leader is cut off while it does not hear most keepers, in a plant that another controller could lead.
   void note_cut_off(bool is_cut_off, LocalTime now);

@@ -230,8 +230,7 @@ std::string Requests::who_must_be_heard(const Try& asked, const Parts& parts) co
       return fmt::format("{} may have taken an earlier try, and has not been heard yet: {}; or, {}",
                          mirror.device().name, advice.empty() ? kIfItIsAbsent : advice, if_new);
     }
-    if (has_a_part && (mirror.is_in_doubt() || receivers_.may_soon_be_live(mirror, asked.now)) &&
-        std::ranges::any_of(parts.at(uid).patch().edits(), is_stopped_by_a_lock))
+    if (has_a_part && std::ranges::any_of(parts.at(uid).patch().edits(), is_stopped_by_a_lock))
       return fmt::format(
           "{} has not been heard yet, and may have a lock on those outputs: switch it on, or leave it out",
           mirror.device().name);
