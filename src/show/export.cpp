@@ -5,8 +5,11 @@
 #include <toml++/toml.h>
 
 #include <algorithm>
+#include <map>
+#include <set>
 #include <sstream>
 
+#include "control/request.hpp"
 #include "media/description.hpp"
 #include "show/added_block.hpp"
 #include "show/backups.hpp"
@@ -169,6 +172,28 @@ void list_stream(Listing& out, const Show& show, const Stream& stream, const Car
   out.put("pacing", word_for(video.pacing, kPacingWords));
 }
 
+/// A plant can have a foreign stream under the name of one of its own, as after a restore. A file cannot.
+void rename_foreign_namesakes(Show& show) {
+  std::vector<std::string*> labels;
+  for (Route& route : show.routes) labels.push_back(&route.foreign_backup);
+  for (ForeignRoute& each : show.foreign_routes) labels.insert(labels.end(), {&each.name, &each.route.foreign_backup});
+  std::set<std::string> own;
+  for (const Stream& stream : show.streams) own.insert(stream.name);
+  std::set<std::string> taken = own;
+  for (const std::string* label : labels) taken.insert(*label);
+  std::map<std::string, std::string> renamed;
+  for (std::string* label : labels) {
+    if (!own.contains(*label)) continue;
+    std::string& name = renamed[*label];
+    for (int count = 1; name.empty(); ++count) {
+      const std::string suffix = count == 1 ? "-foreign" : fmt::format("-foreign-{}", count);
+      const std::string tried = label->substr(0, control::kLongestName - suffix.size()) + suffix;
+      if (taken.insert(tried).second) name = tried;
+    }
+    *label = name;
+  }
+}
+
 void list_route(Listing& out, const Show& show, const Route& route, const std::string& stream) {
   out.block("route");
   out.put("stream", stream);
@@ -189,7 +214,8 @@ void list_route(Listing& out, const Show& show, const Route& route, const std::s
 }
 
 std::string listing_of(const Show& revised, bool is_export) {
-  const Show show = without_removed(revised);
+  Show show = without_removed(revised);
+  rename_foreign_namesakes(show);
   Listing out;
   out.put_identity(show.name, show.was,
                    show.uid == uid_from(show.was.empty() ? show.name : show.was, 0) ? 0 : show.uid);

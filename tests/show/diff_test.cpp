@@ -57,6 +57,28 @@ TEST(Diff, ARenameShowsOnceThoughOtherBlocksNameIt) {
               ElementsAre("rename device foh: was desk"));
 }
 
+TEST(Export, LoadsThoughAForeignStreamHasTheNameOfOneOfTheShows) {
+  const auto sdp = [](int group) {
+    return fmt::format(R"("v=0\no=- 1 0 IN IP4 10.1.0.99\ns=dj\nt=0 0\nm=audio 5004 RTP/AVP 96\n)"
+                       R"(c=IN IP4 239.69.0.{}/32\na=rtpmap:96 L24/48000/1\n")",
+                       group);
+  };
+  std::string text(kShow.substr(0, kShow.find("route =")));
+  text += fmt::format(R"(route = [{{ stream = "click", to = "amp", backup = "dj", backup_sdp = {0} }},
+                                  {{ stream = "dj", to = "amp", output = 2, sdp = {0} }},
+                                  {{ stream = "mix-foreign", to = "amp", output = 3, sdp = {1} }}])",
+                      sdp(1), sdp(2));
+  Show show = parse_show(text, "gig.toml").value();
+  show.routes[0].foreign_backup = show.foreign_routes[0].name = "mix";
+
+  const Result<Show> loaded = parse_show(to_toml(show), "export.toml");
+  ASSERT_TRUE(loaded) << loaded.error().message;
+  EXPECT_EQ(loaded->foreign_routes[0].name, "mix-foreign-2");
+  EXPECT_EQ(loaded->foreign_routes[0].route.media.stream.flows, show.foreign_routes[0].route.media.stream.flows);
+  EXPECT_EQ(loaded->routes[0].media.backup.value().stream, loaded->foreign_routes[0].route.media.stream);
+  EXPECT_EQ(loaded->foreign_routes[1].route.media, show.foreign_routes[1].route.media);
+}
+
 TEST(Diff, AForeignRouteGoesByItsLabel) {
   const std::string_view routes = R"(to = "amp" }, { stream = "dj", to = "amp", output = 3, sdp = """
 v=0
