@@ -34,9 +34,12 @@ void DriftWatch::close_window(Duration least_drift) {
     if (++scale.closed % 2 == 1) break;
     age = std::min(scale.ages[0], scale.ages[1]);
   }
-  drift_ = {};
-  for (std::size_t each = 0; each < scales_.size() && drift_ == 0ns; ++each)
+  const Duration last_drift = std::exchange(drift_, {});
+  for (std::size_t each = 0; each < scales_.size() && drift_ == 0ns; ++each) {
     drift_ = scales_[each].step(present_age, least_drift) * (1s / kWindow) / (1 << each);
+    const bool has_begun = (drift_ > 0ns && last_drift <= 0ns) || (drift_ < 0ns && last_drift >= 0ns);
+    if (has_begun) age_before_ = scales_[each].ages.back();
+  }
 }
 
 /// The mean step from one window to the next, or zero if the steps show no drift.

@@ -25,6 +25,9 @@ class DriftWatch {
   /// a new path nor jitter does.
   Duration drift() const { return drift_; }
 
+  /// The age from which the present drift began.
+  Duration age_before() const { return age_before_; }
+
  private:
   static constexpr std::size_t kSteps = 6;
 
@@ -42,6 +45,7 @@ class DriftWatch {
   Duration quickest_ = Duration::max();
   std::array<Scale, 10> scales_;
   Duration drift_{};
+  Duration age_before_{};
 };
 
 }  // namespace corvane::media

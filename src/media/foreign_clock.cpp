@@ -28,6 +28,8 @@ constexpr Duration kUsualLead = 2ms;
 constexpr Duration kUsualLag = 20ms;
 /// A drift is told once it has used this much of the latency, or a sixteenth if that is less.
 constexpr Duration kNoticeableDrift = 2ms;
+/// How much later than the quickest most packets come.
+constexpr Duration kUsualJitter = 300us;
 
 /// The RTP timestamp of the nearest sample to `time`.
 std::uint32_t timestamp_at(const Cadence& cadence, ShowTime time) {
@@ -87,15 +89,26 @@ bool ForeignClock::hear(Leg leg, const wire::RtpHeader& header, ShowTime arrival
 }
 
 void ForeignClock::watch_drift(Duration age, ShowTime arrival) {
-  if (!drift_.hear(age, arrival, std::min(latency_ / 16, kNoticeableDrift))) [[likely]]
+  const Duration least_drift = std::min(latency_ / 16, kNoticeableDrift);
+  if (!drift_.hear(age, arrival, least_drift)) [[likely]]
     return;
-  // Another sample rate has its own report.
-  finding_ = {.drift = !described_ && is_not_as_described() ? 0ns : drift_.drift()};
+  finding_ = {};
   const auto ages = drift_.last_ages();
-  if (!described_ || !ages) return;
+  // Another sample rate has its own report.
+  if (!ages || (!described_ && is_not_as_described())) return;
+  // A sender with a right clock and a timer of its own holds each packet until the next tick. That moves the ages like
+  // a drift, by up to one packet's time. One that claims no right clock must be told of before it slips.
+  const Duration packet_time = cadence_.deadline(0, 0ns) - ShowTime{} + Duration{1s} * longest_packet_ / kSampleRate;
+  const Duration by_a_timer =
+      described_ ? packet_time + least_drift : std::min(packet_time + least_drift, latency_ * 3 / 8);
+  if (abs(ages->first - drift_.age_before()) > by_a_timer) finding_.drift = drift_.drift();
+  if (!described_) return;
   const auto [least, most] = std::minmax(ages->first, ages->second);
   const Duration latest = cadence_.deadline(0, latency_) - ShowTime{};
-  if (most < -kUsualLead || least > std::min(latest * 5 / 8, latest - latency_ + kUsualLag))
+  // Sound may be lost before the clock is shown to be the cause, so all that can be told is that the packets are late.
+  const bool nears_its_deadline =
+      finding_.drift == 0ns && drift_.drift() > 0ns && most + kRepacking + kUsualJitter > latest;
+  if (most < -kUsualLead || least > std::min(latest * 5 / 8, latest - latency_ + kUsualLag) || nears_its_deadline)
     finding_.behind = ages->first;
   finding_.is_unplayable = most < earliest_age_ || least > latest;
 }
@@ -106,19 +119,26 @@ void ForeignClock::note_lag(Leg leg, std::uint32_t timestamp, ShowTime arrival, 
   const Path& twin = paths_[other(leg)];
   own.timestamp = timestamp;
   own.arrival = arrival;
-  if (!fits(age + kRepacking)) {
+  if (age + kRepacking > cadence_.deadline(0, latency_) - ShowTime{}) {
     own.lag = 0ns;
   } else if (offset_ && twin.arrival && abs(arrival - *twin.arrival) < latency_) {
-    own.lag = std::clamp(age - age_by(*offset_, twin.timestamp, *twin.arrival), 0ns, latency_);
+    own.lag = std::clamp(age - age_by(*offset_, twin.timestamp, *twin.arrival), -kMostEarly - latency_, latency_);
   }
 }
 
-// Each leg may drift by half of the latency that its lag leaves it.
+// Each leg may drift by half of the latency that its lag leaves it, and be early by its lead as far as packets are
+// kept.
 bool ForeignClock::follow_own_clock(Leg leg, std::uint32_t timestamp, ShowTime arrival) {
   const Duration latest = cadence_.deadline(0, latency_ / 2) - ShowTime{};
   const Duration age = offset_ ? age_by(*offset_, timestamp, arrival) : 0ns;
   note_lag(leg, timestamp, arrival, age);
-  if (age >= -std::min(latest + kLeastEarly, kMostEarlyInStep) && age <= latest + paths_[leg].lag / 2) {
+  const Duration lag = std::max(paths_[leg].lag, 0ns);
+  const Duration lead = lag - paths_[leg].lag;
+  // Until anything has played, the offset is free to move to a leg that is too quick for it.
+  const bool is_too_quick = is_being_timed() && lead > kMostEarlyInStep - kLeastEarly && lead < latency_;
+  if (is_too_quick && age < -kLeastEarly) {
+    first_offset_.reset();
+  } else if (age >= -std::min(latest + kLeastEarly + lead, kMostEarlyInStep) && age <= latest + lag / 2) {
     last_in_step_ = arrival;
     adrift_since_.reset();
     if (offset_) return false;

@@ -1,6 +1,7 @@
 // Turns a foreign stream's timestamps into show time's.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -21,6 +22,9 @@ class ForeignClock {
 
   /// Give it every packet. True if this packet caused a slip.
   bool hear(Leg leg, const wire::RtpHeader& header, ShowTime arrival);
+
+  /// Of each packet of sound.
+  void note_length(std::uint32_t samples) { longest_packet_ = std::max(longest_packet_, samples); }
 
   /// A sender with its own clock that is out of step under this one slips at once.
   void set_latency(Duration latency);
@@ -59,7 +63,7 @@ class ForeignClock {
   struct Path {
     std::uint32_t timestamp = 0;  ///< of its last packet
     std::optional<ShowTime> arrival;
-    Duration lag{};  ///< behind the other leg, when both last came
+    Duration lag{};  ///< behind the other leg when both last came, and negative if it leads
   };
 
   void note_lag(Leg leg, std::uint32_t timestamp, ShowTime arrival, Duration age);
@@ -102,6 +106,7 @@ class ForeignClock {
 
   RateWatch rate_;
   std::optional<std::uint32_t> first_offset_;  ///< of a sender with its own clock, whose drift goes on through slips
+  std::uint32_t longest_packet_ = 0;           ///< in samples
   DriftWatch drift_;
   FeedClock finding_;
 };

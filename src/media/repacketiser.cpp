@@ -207,6 +207,7 @@ void Repacketiser::cut(Leg leg, const wire::RtpHeader& header, Bytes payload, Sh
   if (time_of(stamp) > arrived + kMostEarly) return completed_.push_back({cadence_.first_from(stamp)});
 
   const auto samples = raster_ ? 1 : static_cast<std::uint32_t>(payload.size() / their_unit_bytes_);
+  clock_.note_length(samples);
   if (cadence_.deadline(cadence_.first_heard(stamp + (samples - 1)), latency_) > arrival_) {
     std::optional<wire::RtpHeader>& latest = latest_[leg];
     const wire::RtpHeader end{.timestamp = header.timestamp + samples - 1, .ssrc = header.ssrc};

@@ -32,12 +32,12 @@ class ForeignClocks : public Foreign {
 
 TEST_F(ForeignClocks, ADriftEitherWayIsFoundBeforeAnySoundIsLost) {
   play({96, 24, kOffset});
-  send_for(5, [](double second) { return from_seconds(second * 100e-6); });
+  send_for(13, [](double second) { return from_seconds(second * 100e-6); });
   EXPECT_THAT(bench.gaps, testing::IsEmpty());
   EXPECT_NEAR(seconds(finding().value().drift), 100e-6, 10e-6);
   EXPECT_FALSE(finding().value().is_unplayable);
 
-  send_for(25, [](double second) { return from_seconds((15 - 2 * second) * 100e-6 / 3 + 333e-6); });
+  send_for(25, [](double second) { return from_seconds(1300e-6 - (second - 13) * 200e-6 / 3); });
   EXPECT_THAT(bench.gaps, testing::IsEmpty());
   EXPECT_NEAR(seconds(finding().value().drift), -67e-6, 10e-6);
 }
@@ -66,7 +66,7 @@ TEST_F(ForeignClocks, ASenderOnAnotherTimeIsFoundUntilItIsOnOurs) {
 TEST_F(ForeignClocks, ASenderWithItsOwnClockIsFoundBeforeItSlipsAndStaysFoundThroughSlips) {
   play({96, 24, std::nullopt});
   const auto slow = [](double second) { return from_seconds(second * 100e-6); };
-  send_for(5, slow);
+  send_for(14, slow);
   EXPECT_EQ(breaks(), 0);
   for (int each = 0; each < 30; ++each) {
     send_for(1, slow);
@@ -86,6 +86,42 @@ TEST_F(ForeignClocks, JitterStallsAndNewPathsAreNoWrongClock) {
     ASSERT_FALSE(finding()) << each;
   }
 }
+
+// Such a sender's packet waits for the next tick, so its age rises or falls by one packet's time, and then jumps back.
+TEST_F(ForeignClocks, ASenderThatStampsByPtpAndSendsOnATimerOfItsOwnIsNotBlamed) {
+  for (const std::optional<std::uint32_t> offset : {std::optional(kOffset), std::optional<std::uint32_t>()}) {
+    play({96, 24, offset});
+    for (const double rate : {100e-6, 20e-6, -20e-6}) {
+      for (int each = 0; each < 70; ++each) {
+        send_for(1, [&](double second) { return from_seconds(std::fmod(1 + second * rate, 1e-3)); });
+        ASSERT_FALSE(finding()) << rate << " " << each;
+      }
+    }
+    if (offset) {
+      EXPECT_THAT(bench.gaps, testing::IsEmpty());
+    }
+    bench.handed.clear();
+  }
+}
+
+class ADriftingSender : public ForeignClocks, public testing::WithParamInterface<std::tuple<Duration, double, bool>> {};
+
+TEST_P(ADriftingSender, IsFoundBeforeItsFirstGap) {
+  const auto [latency, ppm, claims_show_time] = GetParam();
+  play({96, 24, claims_show_time ? std::optional(kOffset) : std::nullopt});
+  bench.receiver.set_latency(latency, {}, 2);
+  send_for(1, [](double) { return 0ns; });
+  bench.gaps.clear();
+  for (int each = 0; each < 200 && !finding(); ++each) {
+    send_for(1, [rate = ppm / 1e6](double second) { return from_seconds((second - 1) * rate); });
+    ASSERT_THAT(bench.gaps, testing::IsEmpty()) << each;
+  }
+  EXPECT_TRUE(finding());
+}
+
+INSTANTIATE_TEST_SUITE_P(Latencies, ADriftingSender,
+                         testing::Combine(testing::Values(2ms, 2500us, 3ms, 3500us, 4ms, 6ms, 20ms),
+                                          testing::Values(50.0, -50.0), testing::Bool()));
 
 // Open: see tests/bugs/other-shows-feed-drifts-into-silence.
 TEST_F(ForeignClocks, DISABLED_ASenderThatClaimsShowTimeAndDriftsPlaysOn) {

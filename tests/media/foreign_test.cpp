@@ -230,6 +230,27 @@ TEST_F(ForeignSenders, ASlowerLegThatIsInTimePlaysOnAloneWithNoSlip) {
   EXPECT_EQ(heard().rbegin()->second, 3000 * 48 - 1);
 }
 
+/// Blue is heard first, and stops after a second.
+class AQuickerLeg : public ForeignSenders {
+ protected:
+  void expect_it_plays_on(Duration latency, int lead_ms, int first_heard_ms) {
+    play({96, 24});
+    bench.receiver.set_latency(latency, {}, 2);
+    for (int n = 0; n < 3000; ++n) {
+      if (n < 1000) send_from(7, Leg::blue, n, kNoon + n * 1ms);
+      if (n >= first_heard_ms) send_from(7, Leg::red, n + lead_ms, kNoon + n * 1ms + 100us);
+    }
+    bench.run_until(kNoon + 3s + latency + lead_ms * 1ms);
+    EXPECT_EQ(breaks(), 0);
+    EXPECT_GE(heard().rbegin()->second, (2999 + lead_ms) * 48 - 1);
+    expect_no_sample_wrong_or_repeated();
+  }
+};
+
+TEST_F(AQuickerLeg, ThatLeadsByMoreThanTheLatencyPlaysOnAloneWithNoSlip) { expect_it_plays_on(4ms, 30, 0); }
+TEST_F(AQuickerLeg, ThatComesUpLaterPlaysOnAloneWithNoSlip) { expect_it_plays_on(100ms, 150, 500); }
+TEST_F(AQuickerLeg, WhosePacketsWouldBeTooEarlyToKeepPlaysOnAloneWithNoSlip) { expect_it_plays_on(400ms, 300, 0); }
+
 TEST_F(ForeignSenders, ASlowerLegWhoseJitterMakesItLateSlipsAndThenPlaysWhole) {
   play({96, 24});
   bench.receiver.set_latency(400ms, {}, 2);
