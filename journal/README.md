@@ -72,6 +72,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [labels-sheets-and-restore](labels-sheets-and-restore.md) | Labels are part of the show. A restore is an apply and then one patch, under one id. |
 | [api](api.md) | The server has its own thread, and a standby redirects. |
 | [crew-mistakes](crew-mistakes.md) | A double click is told by its place. Also times of day, takes, a strict `rp_filter`, and the limits of a show. |
+| [six-last-guesses](six-last-guesses.md) | Six wrong answers that had no test: an NMOS source, a small step of time, an unheard lock, a quicker leg, an export and a feed's timer. |
 | [named-or-refused](named-or-refused.md) | Thirteen places where the product guessed what the crew meant, and now does what was named or refuses. |
 | [console](console.md) | Alarms name causes, from bulletins that use PTP as the probe. The page polls. |
 | [what-if](what-if.md) | A forecast trusts the routes' counters over the alarms, and says what it cannot see. A zone is one alarm. |
