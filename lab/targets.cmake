@@ -6,7 +6,7 @@ add_layer(lab/checker USES worlds)
 # GCC 12 sees a dangling pointer in its own std::set::swap, wherever an intersection of two Spans is inlined.
 target_compile_options(corvane_checker PRIVATE $<$<CXX_COMPILER_ID:GNU>:-Wno-dangling-pointer>)
 add_layer(lab/sim USES worlds)
-add_layer(lab/rig USES native sim store)
+add_layer(lab/rig USES sim store trunk)
 add_layer(lab/installed USES rig switching)
 add_layer(lab/netns USES installed)
 add_layer(lab/commands USES checker cli netns)

@@ -46,7 +46,7 @@ Gateway::Gateway(const show::Show& show, const MachineSlot& berth, TunnelSocket 
   const std::vector<show::MachineLoad> loads = machine_loads(show, berth.machines, berth.placement);
   const auto line = [&](MachineId from, MachineId to) {
     return TunnelSpec{std::min(berth.machines.mtu - kIpAndUdpBytes, kLongestDatagram) - kEnvelopeBytes - kTagBytes,
-                      std::max(show::latencies(show).longest, kLeastPatience), loads[from].bits_to[to] / 8};
+                      std::max(show::latencies(show).longest, kLeastPatience), loads[from].bits_to[to] / 8, true};
   };
   for (MachineId id = 0; id < loads.size(); ++id) {
     peers_.emplace_back(

@@ -17,7 +17,7 @@ constexpr std::size_t kHashSlots = 16 << 10;
 
 }  // namespace
 
-Packer::Packer(std::size_t parcel_bytes, Post ship)
+Packer::Packer(std::size_t parcel_bytes, trunk::Post ship)
     : ship_(std::move(ship)),
       parcel_(parcel_bytes),
       frames_(kFrameBytes),

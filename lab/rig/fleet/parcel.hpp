@@ -9,7 +9,8 @@
 #include <vector>
 
 #include "base/ids.hpp"
-#include "rig/fleet/tunnel.hpp"
+#include "evidence/true_time.hpp"
+#include "trunk/tunnel.hpp"
 
 namespace corvane::fleet {
 
@@ -19,7 +20,7 @@ enum class Contents : std::uint8_t { frames, minutes };
 /// Nothing here allocates after it is made.
 class Packer {
  public:
-  Packer(std::size_t parcel_bytes, Post ship);
+  Packer(std::size_t parcel_bytes, trunk::Post ship);
 
   void add(LinkId link, Bytes frame, TrueTime arrival);
 
@@ -44,7 +45,7 @@ class Packer {
 
   std::size_t size_of(const Entry& entry) const;
 
-  Post ship_;
+  trunk::Post ship_;
   std::vector<std::uint8_t> parcel_;
   std::vector<std::uint8_t> frames_;
   std::size_t used_ = 0;

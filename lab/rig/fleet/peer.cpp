@@ -3,6 +3,9 @@
 namespace corvane::fleet {
 namespace {
 
+using trunk::is_plausible;
+using trunk::Way;
+
 /// A machine whose round trip has grown by this much has troubles of its own, and is spared those of others.
 constexpr Duration kSluggish = 15ms;
 
@@ -11,7 +14,7 @@ constexpr Duration kSluggish = 15ms;
 Peer::Peer(show::MachineId id, const TunnelSpec& out, const TunnelSpec& in, RigTime& time, Services services)
     : time_(time),
       services_(std::move(services)),
-      parcel_bytes_(out.parcel_bytes()),
+      parcel_bytes_(out.batch_bytes()),
       sender_(out,
               [this](Bytes content, Way way) { post(content, way == Way::detour ? asked_through_ : std::nullopt); }),
       receiver_(in, services_.deliver,
@@ -20,6 +23,7 @@ Peer::Peer(show::MachineId id, const TunnelSpec& out, const TunnelSpec& in, RigT
                 }),
       log_{.from = id} {
   if (out.bytes_per_second > 0) packer_.emplace(parcel_bytes_, [this](Bytes parcel) { send_parcel(parcel); });
+  delays_.add(1min, 0);
 }
 
 void Peer::hear(const Letter& letter, MachineTime arrived, std::uint64_t run) {
@@ -37,11 +41,14 @@ void Peer::hear(const Letter& letter, MachineTime arrived, std::uint64_t run) {
   if (kind == Kind::note) hear_note(letter.content, arrived, run);
   if (!in_this_run_) return;
   const Way way = letter.to.care_of ? Way::detour : Way::direct;
-  if (kind == Kind::piece) receiver_.hear_piece(letter.content, time_.at(arrived), way);
-  if (kind == Kind::tally) receiver_.hear_tally(letter.content, time_.at(arrived), way);
+  if (kind == Kind::piece) {
+    if (const auto delay = receiver_.hear_piece(letter.content, tunnel_time(arrived), way))
+      delays_.add(std::min<Duration>(*delay, 1min));
+  }
+  if (kind == Kind::tally) receiver_.hear_tally(letter.content, tunnel_time(arrived), way);
   if (kind != Kind::want && kind != Kind::plea) return;
   if (way == Way::detour) asked_through_ = letter.to.care_of;
-  sender_.hear_want(letter.content, time_.at(now_), way);
+  sender_.hear_want(letter.content, tunnel_time(now_), way);
 }
 
 void Peer::post(Bytes content, std::optional<show::MachineId> care_of) {
@@ -49,7 +56,8 @@ void Peer::post(Bytes content, std::optional<show::MachineId> care_of) {
 }
 
 bool Peer::is_prompt(MachineTime now) const {
-  return in_this_run_ && !sluggish_ && now - note_came_ < kBetweenNotes * 3 / 2 && !receiver_.is_stalled(time_.at(now));
+  return in_this_run_ && !sluggish_ && now - note_came_ < kBetweenNotes * 3 / 2 &&
+         !receiver_.is_stalled(tunnel_time(now));
 }
 
 void Peer::hear_note(Bytes content, MachineTime arrived, std::uint64_t run) {
@@ -61,7 +69,7 @@ void Peer::hear_note(Bytes content, MachineTime arrived, std::uint64_t run) {
   note_ = note;
   note_came_ = arrived;
   in_this_run_ = run != 0 && note.run == run;
-  if (in_this_run_) receiver_.hear_count(note.pieces, time_.at(arrived));
+  if (in_this_run_) receiver_.hear_count(note.pieces, tunnel_time(arrived));
   if (note.echo == MachineTime{} || note.echo > arrived) return;
 
   const Duration round_trip = arrived - note.echo;
@@ -95,14 +103,14 @@ void Peer::send_frame(LinkId link, Bytes frame, TrueTime arrival) {
 }
 
 void Peer::send_parcel(Bytes parcel) {
-  if (in_this_run_) sender_.send(parcel, time_.at(now_));
+  if (in_this_run_) sender_.send(parcel, tunnel_time(now_));
 }
 
 void Peer::flush(MachineTime now) {
   now_ = now;
   if (packer_) packer_->flush();
-  if (in_this_run_) sender_.tend(time_.at(now));
-  receiver_.tend(time_.at(now));
+  if (in_this_run_) sender_.tend(tunnel_time(now));
+  receiver_.tend(tunnel_time(now));
 }
 
 void Peer::compare_time(MachineTime now) {
@@ -114,7 +122,16 @@ void Peer::compare_time(MachineTime now) {
 
 evidence::PathLog Peer::log(MachineTime now) const {
   evidence::PathLog log = log_;
-  receiver_.count_into(log);
+  const trunk::TunnelCounts& counts = receiver_.counts();
+  log.datagrams = counts.datagrams;
+  log.bytes = counts.bytes;
+  log.lost = counts.lost;
+  log.unrepaired = counts.unrepaired;
+  log.unheard = counts.unheard;
+  log.detoured = counts.detoured;
+  log.delay_p50 = delays_.at(0.5);
+  log.delay_p99 = delays_.at(0.99);
+  log.delay_max = delays_.at(1);
   if (!heard_ || now - *heard_ >= kSilence) log.silences.push_back({heard_ ? time_.at(*heard_) : TrueTime{}});
   return log;
 }

@@ -3,17 +3,23 @@
 
 #include <set>
 
+#include "evidence/histogram.hpp"
 #include "rig/fleet/parcel.hpp"
 #include "rig/fleet/rig_time.hpp"
 #include "rig/fleet/seal.hpp"
+#include "worlds/machine_log.hpp"
 
 namespace corvane::fleet {
+
+using trunk::Kind;
+using trunk::kSilence;
+using trunk::TunnelSpec;
 
 class Peer {
  public:
   struct Services {
     std::function<void(const Address&, Bytes)> post;             ///< seals and sends
-    Post deliver;                                                ///< gets the parcels that come from it
+    trunk::Post deliver;                                         ///< gets the parcels that come from it
     std::function<std::optional<show::MachineId>()> go_between;  ///< a third machine, for the next detour
   };
 
@@ -50,11 +56,14 @@ class Peer {
   void post(Bytes content, std::optional<show::MachineId> care_of);
   void note_presence(MachineTime arrived);
 
+  /// Both ends of the tunnels keep rig time.
+  LocalTime tunnel_time(MachineTime at) const { return {time_.at(at).ns}; }
+
   RigTime& time_;
   Services services_;
   std::size_t parcel_bytes_;
-  TunnelSender sender_;
-  TunnelReceiver receiver_;
+  trunk::TunnelSender sender_;
+  trunk::TunnelReceiver receiver_;
   std::optional<Packer> packer_;  ///< only where cables cross
   Life life_ = 0;
   std::optional<show::MachineId> asked_through_;  ///< in the latest want that took a detour
@@ -68,6 +77,7 @@ class Peer {
   bool sluggish_ = false;
   bool in_this_run_ = false;
   evidence::PathLog log_;
+  evidence::Histogram delays_;
 };
 
 }  // namespace corvane::fleet

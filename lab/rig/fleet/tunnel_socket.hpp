@@ -1,15 +1,12 @@
 // The one UDP socket by which a machine talks to all the others.
 #pragma once
 
-#include <netinet/in.h>
-
 #include <optional>
 #include <vector>
 
-#include "base/bytes.hpp"
-#include "os/descriptor.hpp"
 #include "rig/fleet/machine_slot.hpp"
 #include "rig/rig_clock.hpp"
+#include "trunk/udp_socket.hpp"
 
 namespace corvane::fleet {
 
@@ -28,9 +25,8 @@ class TunnelSocket {
   std::optional<Datagram> receive();
 
  private:
-  Descriptor socket_;
-  std::vector<sockaddr_in> addresses_;
-  std::vector<std::uint8_t> inbox_ = std::vector<std::uint8_t>(1 << 16);
+  std::unique_ptr<trunk::UdpSocket> socket_;
+  std::vector<wire::Endpoint> addresses_;
 };
 
 }  // namespace corvane::fleet

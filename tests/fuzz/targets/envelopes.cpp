@@ -89,7 +89,7 @@ Inputs bundles() {
 
 // ---- Between machines
 
-constexpr fleet::TunnelSpec kLine{.content_bytes = 300, .patience = 10ms, .bytes_per_second = 1};
+constexpr fleet::TunnelSpec kLine{.content_bytes = 300, .patience = 10ms, .bytes_per_second = 1, .has_detours = true};
 constexpr fleet::MachineTime kNow{1'000'000'000};
 
 void open_parcel(Bytes parcel) {
@@ -144,7 +144,7 @@ Inputs letters() {
     Machine machine;
     machine.peer.send_note({.run = 1, .rig_time = TrueTime{} + 1s, .sent = kNow, .echo = kNow});
     machine.hear(Blob(machine.sent.front()), kNow);
-    fleet::Packer packer(kLine.parcel_bytes(), [&](Bytes parcel) { machine.peer.send_parcel(parcel); });
+    fleet::Packer packer(kLine.batch_bytes(), [&](Bytes parcel) { machine.peer.send_parcel(parcel); });
     for (const LinkId link : {1, 2}) packer.add(link, frame, TrueTime{} + 1s);
     packer.flush();
     machine.peer.send_parcel(after({1}, blob_of("[5,0,1]\n[7,[\"cut\"]]\n")));

@@ -1,4 +1,4 @@
-#include "rig/fleet/tunnel.hpp"
+#include "trunk/tunnel.hpp"
 
 #include <gtest/gtest.h>
 
@@ -7,15 +7,13 @@
 
 #include "base/byte_cursor.hpp"
 #include "base/random.hpp"
-#include "rig/fleet/parcel.hpp"
-#include "rig/fleet/seal.hpp"
 
-namespace corvane::fleet {
+namespace corvane::trunk {
 namespace {
 
 using Buffer = std::vector<std::uint8_t>;
 
-constexpr TunnelSpec kSpec{.content_bytes = 1432, .patience = 100ms, .bytes_per_second = 10e6};
+constexpr TunnelSpec kSpec{.content_bytes = 1432, .patience = 100ms, .bytes_per_second = 10e6, .has_detours = true};
 
 Buffer noise(Random& random, std::size_t size) {
   Buffer bytes(size);
@@ -65,10 +63,11 @@ struct Path {
   }
 
   void pass(Duration span) {
-    for (const TrueTime until = now + span; now < until; now += 1ms) {
+    for (const LocalTime until = now + span; now < until; now += 1ms) {
       for (const auto& [content, way] : through_the_neck(take(out))) {
         const bool is_piece = static_cast<Kind>(content[0]) == Kind::piece;
-        is_piece ? receiver.hear_piece(content, now, way) : receiver.hear_tally(content, now, way);
+        if (!is_piece) receiver.hear_tally(content, now, way);
+        if (is_piece) longest_delay = std::max(longest_delay, receiver.hear_piece(content, now, way).value_or(0ns));
       }
       sender.tend(now);
       if (loss > 0) receiver.hear_count(sender.pieces_sent(), now);  // as a note would
@@ -79,20 +78,17 @@ struct Path {
 
   /// At the planned rate.
   void carry(Duration span) {
-    for (const TrueTime until = now + span; now < until; pass(1ms)) {
-      sender.send(*sent.insert(noise(random, kSpec.parcel_bytes())), now);
+    for (const LocalTime until = now + span; now < until; pass(1ms)) {
+      sender.send(*sent.insert(noise(random, kSpec.batch_bytes())), now);
     }
   }
 
-  evidence::PathLog log() const {
-    evidence::PathLog totals;
-    receiver.count_into(totals);
-    return totals;
-  }
+  const TunnelCounts& log() const { return receiver.counts(); }
 
   double loss;
   Random random{1};
-  TrueTime now;
+  LocalTime now;
+  Duration longest_delay{};
   Queue out, back;
   std::set<Way> stalled;
   double bytes_each_ms = 1e9;
@@ -104,7 +100,7 @@ struct Path {
   std::array<Queue, 2> waiting;
   std::multiset<Buffer> sent, delivered;
   TunnelSender sender{kSpec, into(out)};
-  TunnelReceiver receiver{kSpec, [this](Bytes parcel) { delivered.emplace(parcel.begin(), parcel.end()); }, into(back)};
+  TunnelReceiver receiver{kSpec, [this](Bytes batch) { delivered.emplace(batch.begin(), batch.end()); }, into(back)};
 };
 
 TEST(Tunnel, ATallyWithAnAbsurdTimeDoesNotHideLaterStalls) {
@@ -112,17 +108,17 @@ TEST(Tunnel, ATallyWithAnAbsurdTimeDoesNotHideLaterStalls) {
   path.carry(10ms);
   std::array<std::uint8_t, 17> tally{};
   ByteWriter out(tally);
-  out(Kind::tally, std::uint64_t{0}, TrueTime::never());
+  out(Kind::tally, std::uint64_t{0}, LocalTime::never());
   path.receiver.hear_tally(out.written(), path.now, Way::direct);
   EXPECT_TRUE(path.receiver.is_stalled(path.now + 1s));
 }
 
-TEST(Tunnel, DeliversEveryParcelOnceOverALossyPathAndCountsTheLoss) {
+TEST(Tunnel, DeliversEveryBatchOnceOverALossyPathAndCountsTheLoss) {
   Path path(0.05);
   path.pass(1ms);
   std::multiset<Buffer> sent;
   for (int turn = 0; turn < 2000; ++turn) {
-    path.sender.send(*sent.insert(noise(path.random, 8 + path.random.below(kSpec.parcel_bytes() - 7))), path.now);
+    path.sender.send(*sent.insert(noise(path.random, 8 + path.random.below(kSpec.batch_bytes() - 7))), path.now);
     path.pass(1ms);
   }
   path.pass(200ms);
@@ -165,7 +161,7 @@ TEST(Tunnel, FetchesByADetourWhatAStalledPathHolds) {
   path.stalled.clear();
   path.carry(50ms);
   EXPECT_TRUE(path.delivered == path.sent);
-  EXPECT_LT(path.log().delay_max, 30ms);
+  EXPECT_LT(path.longest_delay, 30ms);
   EXPECT_EQ(path.log().lost, 0);
 }
 
@@ -183,7 +179,7 @@ TEST(Tunnel, RepeatsNothingWhenTheDetourIsNoQuicker) {
 TEST(Tunnel, RecoversFromAStallWithLittleBandwidthToSpare) {
   for (const double spare : {1.5, 1.15}) {
     Path path(0);
-    path.bytes_each_ms = spare * static_cast<double>(kSpec.parcel_bytes());
+    path.bytes_each_ms = spare * static_cast<double>(kSpec.batch_bytes());
     path.carry(50ms);
     path.stalled = {Way::direct};
     path.carry(300ms);
@@ -203,7 +199,7 @@ TEST(Tunnel, KeepsToDetoursWhileThePathIsTooNarrow) {
   path.carry(10s);
   path.pass(200ms);
   EXPECT_TRUE(path.delivered == path.sent);
-  EXPECT_LT(path.log().delay_max, 60ms);
+  EXPECT_LT(path.longest_delay, 60ms);
 }
 
 TEST(Tunnel, KeepsToDetoursWhileThePathDropsWhatItHasNoRoomFor) {
@@ -213,7 +209,7 @@ TEST(Tunnel, KeepsToDetoursWhileThePathDropsWhatItHasNoRoomFor) {
   path.carry(5s);
   path.pass(200ms);
   EXPECT_TRUE(path.delivered == path.sent);
-  EXPECT_LT(path.log().delay_max, 60ms);
+  EXPECT_LT(path.longest_delay, 60ms);
 }
 
 TEST(Tunnel, AnIdleLineIsNotTakenForAStalledOne) {
@@ -224,46 +220,5 @@ TEST(Tunnel, AnIdleLineIsNotTakenForAStalledOne) {
   }
 }
 
-TEST(Parcel, HoldsAFrameOnceHoweverManyCablesCarryIt) {
-  Random random(2);
-  std::size_t bytes = 0;
-  using Copy = std::tuple<LinkId, Buffer, TrueTime>;
-  std::multiset<Copy> sent, received;
-  Packer packer(kSpec.parcel_bytes(), [&](Bytes parcel) {
-    bytes += parcel.size();
-    unpack(parcel, [&](LinkId link, Bytes frame, TrueTime at) {
-      received.emplace(link, Buffer(frame.begin(), frame.end()), at);
-    });
-  });
-  const std::vector frames{noise(random, 1514), noise(random, 60), noise(random, 1200)};
-  for (LinkId link = 0; link < 300; ++link) {
-    for (const Buffer& frame : frames) {
-      const TrueTime arrival = TrueTime{} + 1h + Duration{random.below(1'000'000)} + (link == 7 ? 10s : 0s);
-      sent.emplace(link, frame, arrival);
-      packer.add(link, frame, arrival);
-    }
-  }
-  packer.flush();
-  EXPECT_TRUE(sent == received);
-  EXPECT_LT(bytes, 20'000);
-}
-
-TEST(Seal, OpensOnlyWithTheSameKeyAndNotABitChanged) {
-  Seal sender("secret", 3);
-  const Seal recipient("secret", 0);
-  const Bytes closed = sender.close({0, recipient.life(), 2}, Buffer{1, 2, 3});
-  Buffer datagram(closed.begin(), closed.end());
-  const std::optional<Letter> letter = recipient.open(datagram);
-  ASSERT_TRUE(letter);
-  EXPECT_EQ(std::tie(letter->from, letter->sender, letter->to.life), std::tuple(3, sender.life(), recipient.life()));
-  EXPECT_EQ(letter->to.care_of, 2);
-  EXPECT_FALSE(Seal("another", 0).open(datagram));
-  for (std::size_t bit = 0; bit < 8 * datagram.size(); ++bit) {
-    Buffer changed = datagram;
-    changed[bit / 8] ^= static_cast<std::uint8_t>(1 << bit % 8);
-    EXPECT_FALSE(recipient.open(changed)) << bit;
-  }
-}
-
 }  // namespace
-}  // namespace corvane::fleet
+}  // namespace corvane::trunk

@@ -1,0 +1,118 @@
+// An encrypted, authenticated channel of datagrams between two ends that share a key. One end calls, and may be behind
+// NAT. The other listens, and answers wherever the caller's newest datagram came from.
+//
+//   hello:    type (1)  key's name (8)  Noise's first message, with  token (16)  MTU (2)
+//   retry:    type (1)  the start of the hello's ephemeral key (16)  token (16)
+//   welcome:  type (1)  the start of the hello's ephemeral key (16)  Noise's second message, with  MTU (2)
+//   data:     type (1)  counter (8)  encrypted content  tag (16)
+//
+// A hello counts only with the listener's token, which is drawn again each time that one has. So a recorded hello gets
+// a short retry and changes nothing, and neither end needs a calendar or a disk.
+#pragma once
+
+#include <vector>
+
+#include "base/time.hpp"
+#include "trunk/noise.hpp"
+#include "trunk/replay_window.hpp"
+#include "wire/datagram.hpp"
+
+namespace corvane::trunk {
+
+inline constexpr std::size_t kLeastMtu = 576;
+inline constexpr std::size_t kMostMtu = 65'535;
+
+/// What IP, UDP and the channel add to a datagram's content.
+inline constexpr std::size_t kDatagramOverhead = 28 + 9 + kTagBytes;
+
+/// Where datagrams leave.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  /// Ahead of all that is queued.
+  virtual void send_now(wire::Endpoint to, Bytes datagram) = 0;
+
+  /// Room for a datagram, which the caller fills at once.
+  virtual MutableBytes queue(wire::Endpoint to, std::size_t size) = 0;
+};
+
+class Channel {
+ public:
+  struct Counts {
+    std::uint64_t sessions = 0;
+    std::uint64_t forged = 0;    ///< malformed, or not made with this channel's key or this session's
+    std::uint64_t replayed = 0;  ///< or duplicated on the way
+    std::uint64_t moves = 0;     ///< of the caller's address, within a session
+  };
+
+  /// With a `listener`, this end calls that address. `mtu` includes the IP header.
+  Channel(const Key& key, std::optional<wire::Endpoint> listener, std::size_t mtu, Transport& transport);
+
+  /// The content of an authentic datagram that has not come before, until the next call. It may begin a session.
+  std::optional<Bytes> receive(Bytes datagram, wire::Endpoint from, LocalTime arrived);
+
+  /// Both need a session.
+  void send_now(Bytes content);
+  void queue(Bytes content);
+
+  /// Calls, while this end is the caller and hears nothing.
+  void tend(LocalTime now);
+
+  bool has_session() const { return session_.has_value(); }
+
+  /// The most content that fits the MTUs of both ends. Needs a session.
+  std::size_t content_bytes() const { return session_->mtu - kDatagramOverhead; }
+
+  std::optional<wire::Endpoint> peer() const { return peer_; }
+  const Counts& counts() const { return counts_; }
+
+ private:
+  using Token = std::array<std::uint8_t, 16>;
+  using Hello = std::array<std::uint8_t, 9 + Handshake::kOverhead + sizeof(Token) + 2>;
+  using Welcome = std::array<std::uint8_t, 17 + Handshake::kOverhead + 2>;
+
+  struct Session {
+    Handshake::Ciphers ciphers;
+    std::size_t mtu = 0;
+    std::uint64_t sent = 0;
+    ReplayWindow window;
+  };
+
+  /// The caller's hello that has had no answer.
+  struct Call {
+    Handshake handshake;
+    Hello hello{};
+    LocalTime again_at;
+  };
+
+  /// The listener's session, until the caller's first datagram in it shows that the welcome has arrived.
+  struct Offer {
+    Hello hello{};
+    Welcome welcome{};
+    Session session;
+  };
+
+  void call(const Token& token, LocalTime now);
+  bool hear_hello(Bytes hello, wire::Endpoint from);
+  bool hear_answer(Bytes answer, LocalTime arrived);
+  std::optional<Bytes> hear_data(Bytes datagram, wire::Endpoint from, LocalTime arrived);
+  void seal(Bytes content, MutableBytes datagram);
+
+  Key key_;
+  std::uint64_t key_name_;  ///< so that strangers' hellos cost no work
+  bool calls_;
+  std::size_t mtu_;
+  Transport& transport_;
+  std::optional<wire::Endpoint> peer_;
+  std::optional<Session> session_;
+  std::optional<LocalTime> heard_at_;
+  std::optional<Call> call_;
+  std::optional<Offer> offer_;
+  Token token_;
+  std::vector<std::uint8_t> opened_;
+  std::vector<std::uint8_t> sealed_;
+  Counts counts_;
+};
+
+}  // namespace corvane::trunk

@@ -1,0 +1,157 @@
+#include "trunk/udp_port.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <boost/circular_buffer.hpp>
+
+#include "native/host_clock.hpp"
+#include "trunk/udp_socket.hpp"
+#include "wire/address_text.hpp"
+#include "wire/classify.hpp"
+
+namespace corvane::trunk {
+namespace {
+
+/// More than the clocks at both ends say in a turn.
+constexpr std::size_t kMostWaitingStamps = 64;
+
+/// With less, a switch that is kept off its core for so long loses what then has to be repaired.
+constexpr Duration kLeastBuffered = 20ms;
+
+constexpr Duration kBetweenWarnings = 10s;
+
+std::size_t bytes_in(Duration span, const Settings& settings) {
+  return static_cast<std::size_t>(static_cast<double>(settings.bits_per_second) / 8 * seconds(span));
+}
+
+// A trunk takes the machine's raw clock for its oscillator.
+LocalTime local(TrueTime time) { return {time.ns}; }
+TrueTime raw(LocalTime time) { return {time.ns}; }
+
+class UdpPort final : public ports::Port {
+ public:
+  UdpPort(ports::Poller& poller, std::string name, std::unique_ptr<UdpSocket> socket, const Settings& settings)
+      : name_(std::move(name)),
+        socket_(std::move(socket)),
+        watch_(poller, socket_->descriptor(), [] {}),
+        trunk_(settings, *socket_, [this](Bytes frame, LocalTime at) { deliver(frame, raw(at)); }) {}
+
+  // PTP is read in its place among media. Its stamp does not depend on that.
+  bool receive(TrueTime now, std::size_t most, Receiver& receiver) override {
+    now_ = now;
+    receiver_ = &receiver;
+    for (; !departures_.empty() && departures_.front().at <= now; departures_.pop_front())
+      receiver.departed(departures_.front().tag, departures_.front().at);
+    for (; !early_.empty() && early_.front().at <= now; early_.pop_front())
+      receiver.arrived(Bytes(early_.front().bytes).first(early_.front().size), early_.front().at);
+    delivered_ = 0;
+    for (std::size_t datagrams = 0; datagrams < most && delivered_ < most; ++datagrams) {
+      const std::optional<UdpSocket::Datagram> datagram = socket_->receive();
+      if (!datagram) return false;
+      if (is_enabled_) trunk_.receive(datagram->bytes, datagram->from, local(datagram->arrived));
+    }
+    return true;
+  }
+
+  void send(Bytes frame, TrueTime /*at*/, platform::StampTag tag) override {
+    if (!has_carrier()) return;
+    const bool is_timing = tag != platform::kNoStamp || wire::classify(frame) == wire::Traffic::timing;
+    const TrueTime now = is_timing ? native::machine_now() : now_;
+    if (trunk_.send(frame, local(now)) && tag != platform::kNoStamp) departures_.push_back({tag, now});
+  }
+
+  TrueTime flush(TrueTime now) override {
+    if (!is_enabled_) return TrueTime::never();
+    const TrueTime due = raw(trunk_.flush(local(native::machine_now())));
+    socket_->send_queue();
+    report(now);
+    return departures_.empty() && early_.empty() ? due : now;
+  }
+
+  TrueTime prepare_to_sleep() override {
+    if (watch_.has_fired()) watch_.resume();
+    return socket_->holds_datagrams() ? now_ : TrueTime::never();
+  }
+
+  bool has_carrier() const override { return is_enabled_ && trunk_.has_carrier(); }
+  void set_enabled(bool enabled) override { is_enabled_ = enabled; }
+  bool stamps_departures() const override { return true; }
+  timing::StampQuality stamp_quality() const override { return kStampQuality; }
+  std::uint64_t losses() const override { return too_old_ + trunk_.status().pieces.unrepaired; }
+
+ private:
+  struct Departure {
+    platform::StampTag tag;
+    TrueTime at;
+  };
+
+  /// PTP that came after the turn began. To give it the turn's time would make its stamp early.
+  struct Early {
+    wire::FrameBuffer bytes;
+    std::size_t size;
+    TrueTime at;
+  };
+
+  void deliver(Bytes frame, TrueTime at) {
+    ++delivered_;
+    if (at < now_ - kOldestFrame) {
+      ++too_old_;
+    } else if ((at > now_ || !early_.empty()) && wire::classify(frame) == wire::Traffic::timing) {
+      early_.push_back({{}, frame.size(), at});
+      copy_bytes(frame, early_.back().bytes.data());
+    } else {
+      receiver_->arrived(frame, std::min(at, now_));
+    }
+  }
+
+  void report(TrueTime now) {
+    if (trunk_.has_carrier() == had_carrier_ && now < warning_due_) return;
+    const Trunk::Status status = trunk_.status();
+    if (trunk_.has_carrier() && !had_carrier_) {
+      spdlog::info("the trunk {} is up, to {}:{}, with a round trip of {:.2f} ms", name_,
+                   wire::dotted(status.peer->address), status.peer->port, milliseconds(*status.round_trip));
+    }
+    if (!trunk_.has_carrier() && had_carrier_) spdlog::warn("the trunk {} is down", name_);
+    had_carrier_ = trunk_.has_carrier();
+    if (now < warning_due_) return;
+    warning_due_ = now + kBetweenWarnings;
+    if (const std::uint64_t lost = status.pieces.unrepaired - warned_.pieces.unrepaired; lost > 0)
+      spdlog::warn("the trunk {} has lost {} datagrams that could not be repaired in time", name_, lost);
+    if (const std::uint64_t forged = status.channel.forged - warned_.channel.forged; forged > 0 && !had_carrier_)
+      spdlog::warn("the trunk {} has refused {} datagrams; check that both its ends have the same key", name_, forged);
+    warned_ = status;
+  }
+
+  std::string name_;
+  std::unique_ptr<UdpSocket> socket_;
+  ports::Poller::Watch watch_;
+  Trunk trunk_;
+  bool is_enabled_ = true;
+
+  TrueTime now_;  ///< of the turn
+  Receiver* receiver_ = nullptr;
+  std::size_t delivered_ = 0;
+  boost::circular_buffer<Departure> departures_{kMostWaitingStamps};
+  boost::circular_buffer<Early> early_{kMostWaitingStamps};
+  std::uint64_t too_old_ = 0;
+
+  bool had_carrier_ = false;
+  TrueTime warning_due_ = native::machine_now() + kBetweenWarnings;
+  Trunk::Status warned_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<ports::Port>> open_udp_port(ports::Poller& poller, std::string name, wire::Endpoint own,
+                                                   const Settings& settings) {
+  // All that could still play. A switch that is behind would only fall further behind by asking for it again.
+  Result<std::unique_ptr<UdpSocket>> socket = UdpSocket::open(own, bytes_in(settings.latency, settings) + (1 << 20));
+  if (!socket) return fail("the trunk {}: {}", name, socket.error().message);
+  if (const std::size_t least = bytes_in(kLeastBuffered, settings); (*socket)->buffer_bytes() < least) {
+    spdlog::warn("the trunk {} has a buffer of only {} bytes; raise net.core.rmem_max and wmem_max to {} or more", name,
+                 (*socket)->buffer_bytes(), least);
+  }
+  return std::make_unique<UdpPort>(poller, std::move(name), std::move(*socket), settings);
+}
+
+}  // namespace corvane::trunk

@@ -1,0 +1,142 @@
+// Two ends of a trunk on their own oscillators, and a seeded path between them that delays, loses and repeats.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <map>
+
+#include "base/random.hpp"
+#include "trunk/trunk.hpp"
+
+namespace corvane::trunk {
+
+using Buffer = std::vector<std::uint8_t>;
+
+/// Since the test began.
+using TestTime = Instant<struct TestBase>;
+
+struct Oscillator {
+  Duration origin = 1h;
+  double ppm = 0;
+  double warming = 0;  ///< ppm in each second
+
+  LocalTime at(TestTime time) const {
+    const double elapsed = seconds(time - TestTime{});
+    return LocalTime{time.ns} + origin + from_seconds(elapsed * (ppm + warming * elapsed / 2) / 1e6);
+  }
+};
+
+struct Conditions {
+  std::function<Duration(Random&, TestTime)> delay = [](Random&, TestTime) { return 500us; };
+  double loss = 0;
+  double duplication = 0;
+};
+
+/// Datagrams overtake each other whenever their delays allow.
+class Cable {
+ public:
+  static constexpr wire::Endpoint kListener{wire::Ipv4::of(192, 0, 2, 1), 7400};
+  static constexpr wire::Endpoint kCaller{wire::Ipv4::of(198, 51, 100, 1), 40000};
+
+  struct Datagram {
+    wire::Endpoint from;
+    wire::Endpoint to;
+    Buffer bytes;
+  };
+
+  struct End final : Transport {
+    End(Cable& its_cable, wire::Endpoint its_address) : cable(its_cable), address(its_address) {}
+
+    void start() {
+      trunk.emplace(settings, *this, [this](Bytes frame, LocalTime at) { deliver(frame, at); });
+    }
+    LocalTime now() const { return oscillator.at(cable.now); }
+    bool send(Bytes frame) { return trunk && trunk->send(frame, now()); }
+
+    void send_now(wire::Endpoint to, Bytes datagram) override {
+      post({address, to, {datagram.begin(), datagram.end()}});
+    }
+    MutableBytes queue(wire::Endpoint to, std::size_t size) override {
+      return queued.emplace_back(Datagram{address, to, Buffer(size)}).bytes;
+    }
+    void flush() {
+      if (trunk) trunk->flush(now());
+      for (Datagram& datagram : std::exchange(queued, {})) post(std::move(datagram));
+    }
+    void post(Datagram datagram) {
+      EXPECT_LE(datagram.bytes.size() + 28, settings.mtu);
+      bytes_sent += datagram.bytes.size();
+      if (records) recorded.push_back(datagram);
+      if (cable.random.chance(outward.loss)) return;
+      for (int copies = cable.random.chance(outward.duplication) ? 2 : 1; copies > 0; --copies)
+        cable.in_flight.emplace(cable.now + outward.delay(cable.random, cable.now), datagram);
+    }
+
+    Cable& cable;
+    wire::Endpoint address;
+    Settings settings{.key = {1}, .bits_per_second = 100'000'000};
+    Oscillator oscillator;
+    Conditions outward;
+    Trunk::Deliver deliver = [](Bytes, LocalTime) {};
+    std::optional<Trunk> trunk;
+    std::vector<Datagram> queued;
+    std::size_t bytes_sent = 0;
+    bool records = false;
+    std::vector<Datagram> recorded;
+  };
+
+  explicit Cable(std::uint64_t seed = 1) : random(seed) {
+    caller.settings.listener = kListener;
+    caller.oscillator.origin = 100h;
+  }
+
+  void set(const Conditions& both_ways) { listener.outward = caller.outward = both_ways; }
+
+  /// Starts both ends, and waits for their carriers.
+  void connect() {
+    listener.start();
+    caller.start();
+    ASSERT_TRUE(gets_carrier_within(5s));
+  }
+
+  bool gets_carrier_within(Duration span) {
+    const TestTime until = now + span;
+    do {
+      pass(1ms);
+    } while (now < until && !has_carrier());
+    return has_carrier();
+  }
+
+  bool has_carrier() const { return listener.trunk->has_carrier() && caller.trunk->has_carrier(); }
+
+  /// Each end takes a turn in each millisecond.
+  void pass(Duration span) {
+    for (const TestTime until = now + span; now < until;) {
+      listener.flush();
+      caller.flush();
+      arrive_until(now + 1ms);
+    }
+  }
+
+  void arrive_until(TestTime until) {
+    while (!in_flight.empty() && in_flight.begin()->first <= until) {
+      const auto next = in_flight.extract(in_flight.begin());
+      now = std::max(now, next.key());
+      hand_over(next.mapped());
+    }
+    now = until;
+  }
+
+  void hand_over(const Datagram& datagram) {
+    End& end = datagram.to == listener.address ? listener : caller;
+    if (datagram.to == end.address && end.trunk) end.trunk->receive(datagram.bytes, datagram.from, end.now());
+  }
+
+  Random random;
+  TestTime now;
+  std::multimap<TestTime, Datagram> in_flight;
+  End listener{*this, kListener};
+  End caller{*this, kCaller};
+};
+
+}  // namespace corvane::trunk

@@ -1,0 +1,141 @@
+// Real sockets on loopback. Nothing here depends on how promptly the host runs it.
+#include <gtest/gtest.h>
+#include <poll.h>
+
+#include <set>
+#include <thread>
+
+#include "native/host_clock.hpp"
+#include "trunk/udp_port.hpp"
+#include "trunk/udp_socket.hpp"
+#include "wire/frame.hpp"
+#include "wire/ptp.hpp"
+
+namespace corvane::trunk {
+namespace {
+
+using Buffer = std::vector<std::uint8_t>;
+using native::machine_now;
+
+constexpr wire::Endpoint kLoopback{wire::Ipv4::of(127, 0, 0, 1), 0};
+
+UdpSocket::Datagram next_of(UdpSocket& socket) {
+  pollfd watched{socket.descriptor(), POLLIN};
+  if (!socket.holds_datagrams()) poll(&watched, 1, 60'000);
+  return socket.receive().value();
+}
+
+TEST(UdpSocket, KeepsTheBoundsOfQueuedDatagramsOfAnySizes) {
+  const auto from = UdpSocket::open(kLoopback, 1 << 20).value();
+  const auto to = UdpSocket::open(kLoopback, 1 << 20).value();
+  std::vector<std::size_t> sizes{1400, 1400, 30, 1400, 30, 30, 20, 9000, 9000, 1};
+  sizes.insert(sizes.end(), 70, 100);
+  sizes.insert(sizes.end(), 50, 1400);
+  std::multiset<Buffer> sent;
+  for (const std::size_t size : sizes) {
+    const Buffer& datagram = *sent.insert(Buffer(size, static_cast<std::uint8_t>(sent.size())));
+    copy_bytes(datagram, from->queue(to->address(), size).data());
+  }
+  from->send_queue();
+  std::multiset<Buffer> received;
+  while (received.size() < sent.size()) {
+    const UdpSocket::Datagram datagram = next_of(*to);
+    received.emplace(datagram.bytes.begin(), datagram.bytes.end());
+    EXPECT_EQ(datagram.from, from->address());
+  }
+  EXPECT_EQ(received, sent);
+}
+
+TEST(UdpSocket, StampsADatagramAfterItWasSentAndBeforeItIsRead) {
+  const auto socket = UdpSocket::open(kLoopback, 1 << 20).value();
+  // The kernel begins to stamp a moment after it is first asked to.
+  for (int tries = 0; tries < 1000; ++tries) {
+    const TrueTime sent = machine_now();
+    socket->send_now(socket->address(), Buffer(10));
+    std::this_thread::sleep_for(5ms);
+    const TrueTime read = machine_now();
+    const TrueTime arrived = next_of(*socket).arrived;
+    ASSERT_GE(arrived, sent);
+    if (arrived < read) return;
+  }
+  FAIL() << "no stamp was the kernel's";
+}
+
+TEST(UdpSocket, SaysWhichPortIsTaken) {
+  const auto first = UdpSocket::open(kLoopback, 0).value();
+  EXPECT_EQ(UdpSocket::open(first->address(), 0).error().message,
+            fmt::format("cannot listen on UDP port {} of 127.0.0.1: Address already in use", first->address().port));
+}
+
+struct Switch final : ports::Port::Receiver {
+  void arrived(Bytes frame, TrueTime at) override {
+    EXPECT_LE(at, now);
+    arrivals[{frame.begin(), frame.end()}] = at;
+  }
+  void departed(platform::StampTag tag, TrueTime at) override { departures[tag] = at; }
+
+  void take_turn() {
+    now = machine_now();
+    port->receive(now, 100, *this);
+    port->flush(now);
+  }
+
+  std::unique_ptr<ports::Port> port;
+  TrueTime now;
+  std::map<Buffer, TrueTime> arrivals;
+  std::map<platform::StampTag, TrueTime> departures;
+};
+
+struct UdpPorts : testing::Test {
+  UdpPorts() {
+    // An address of its own, so that no other test takes the port in between.
+    const wire::Ipv4 own{wire::Ipv4::of(127, 64, 0, 0).bits + static_cast<std::uint32_t>(getpid())};
+    upper.port = open_udp_port(poller, "down", {own, 7400}, {.key = {1}}).value();
+    lower.port = open_udp_port(poller, "up", kLoopback, {.key = {1}, .listener = wire::Endpoint{own, 7400}}).value();
+  }
+
+  bool eventually(const std::function<bool()>& condition) {
+    for (const TrueTime until = machine_now() + 1min; !condition(); poller.wait(1ms)) {
+      if (machine_now() > until) return false;
+      upper.take_turn();
+      lower.take_turn();
+    }
+    return true;
+  }
+
+  static Buffer frame_to(std::uint16_t port, const Buffer& payload) {
+    wire::FrameBuffer buffer;
+    const Bytes frame = wire::build_udp_frame(buffer, {{{1}, port}, {wire::Ipv4::of(239, 0, 0, 1), port}, 34, payload});
+    return {frame.begin(), frame.end()};
+  }
+
+  ports::Poller poller;
+  Switch upper;
+  Switch lower;
+};
+
+TEST_F(UdpPorts, CarryFramesAndStampPtpNoEarlierThanItLeft) {
+  ASSERT_TRUE(eventually([&] { return upper.port->has_carrier() && lower.port->has_carrier(); }));
+  for (std::uint8_t n = 1; n <= 40; ++n) {
+    lower.port->send(frame_to(5004, Buffer(1200, n)), {}, platform::kNoStamp);
+    lower.port->send(frame_to(wire::ptp::kEventPort, Buffer(44, n)), {}, n);
+  }
+  // A turn that began before they came.
+  upper.port->receive(upper.now, 100, upper);
+  ASSERT_TRUE(eventually([&] { return upper.arrivals.size() == 80 && lower.departures.size() == 40; }));
+  for (std::uint8_t n = 1; n <= 40; ++n) {
+    EXPECT_TRUE(upper.arrivals.contains(frame_to(5004, Buffer(1200, n))));
+    EXPECT_GE(upper.arrivals.at(frame_to(wire::ptp::kEventPort, Buffer(44, n))), lower.departures.at(n));
+  }
+}
+
+TEST_F(UdpPorts, ShowTheFarEndNoCarrierWhileDisabled) {
+  for (const bool enabled : {true, false, true}) {
+    upper.port->set_enabled(enabled);
+    EXPECT_TRUE(
+        eventually([&] { return upper.port->has_carrier() == enabled && lower.port->has_carrier() == enabled; }));
+  }
+}
+
+}  // namespace
+}  // namespace corvane::trunk
