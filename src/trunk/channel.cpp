@@ -12,13 +12,17 @@ enum class Type : std::uint8_t { hello = 1, retry, welcome, data };
 /// Ends whose formats differ must not agree on keys.
 constexpr std::array<std::uint8_t, 16> kPrologue{"corvane trunk 1"};
 
-constexpr std::size_t kHeaderBytes = 9;
+constexpr std::size_t kTypeAt = sizeof(Number);
+constexpr std::size_t kFieldAt = kTypeAt + 1;  ///< a hello's name for its key, or the counter of data
+constexpr std::size_t kHeaderBytes = kFieldAt + 8;
 constexpr std::size_t kEchoBytes = 16;
 
 /// The listener may have restarted. If it has only stalled, the old session goes on.
 constexpr Duration kSilenceBeforeCalling = 500ms;
 constexpr Duration kBetweenHellos = 100ms;
+constexpr Duration kBetweenKeys = 1s;
 
+/// So that a stranger's hello costs little work.
 std::uint64_t name_of(const Key& key) {
   Key digest{};
   crypto_generichash(digest.data(), digest.size(), kPrologue.data(), kPrologue.size(), key.data(), key.size());
@@ -36,9 +40,10 @@ Bytes echo_of(Bytes hello) { return hello.subspan(kHeaderBytes, kEchoBytes); }
 
 }  // namespace
 
-Channel::Channel(const Key& key, std::optional<wire::Endpoint> listener, std::size_t mtu, Transport& transport)
-    : key_(key),
-      key_name_(name_of(key)),
+Channel::Channel(Number number, std::vector<Key> keys, std::optional<wire::Endpoint> listener, std::size_t mtu,
+                 Transport& transport)
+    : number_(number),
+      keys_(std::move(keys)),
       calls_(listener.has_value()),
       mtu_(mtu),
       transport_(transport),
@@ -46,12 +51,13 @@ Channel::Channel(const Key& key, std::optional<wire::Endpoint> listener, std::si
       token_(token_in<Token>(random_key())),
       opened_(mtu),
       sealed_(mtu) {
-  CORVANE_ASSERT(mtu >= kLeastMtu && mtu <= kMostMtu);
+  CORVANE_ASSERT(!keys_.empty() && mtu >= kLeastMtu && mtu <= kMostMtu);
 }
 
 std::optional<Bytes> Channel::receive(Bytes datagram, wire::Endpoint from, LocalTime arrived) {
-  if (!datagram.empty() && static_cast<Type>(datagram[0]) == Type::data) return hear_data(datagram, from, arrived);
-  if (!(calls_ ? hear_answer(datagram, arrived) : hear_hello(datagram, from))) ++counts_.forged;
+  const bool is_ours = datagram.size() > kHeaderBytes && load_be<Number>(datagram.data()) == number_;
+  if (is_ours && static_cast<Type>(datagram[kTypeAt]) == Type::data) return hear_data(datagram, from, arrived);
+  if (!is_ours || !(calls_ ? hear_answer(datagram, arrived) : hear_hello(datagram, from))) ++counts_.forged;
   return std::nullopt;
 }
 
@@ -61,36 +67,41 @@ void Channel::tend(LocalTime now) {
   if (!calls_ || (heard_at_ && now - *heard_at_ < kSilenceBeforeCalling)) return;
   if (!call_) return call({}, now);
   if (now < call_->again_at) return;
+  if (keys_.size() > 1 && now - call_->began >= kBetweenKeys) {
+    std::rotate(keys_.begin(), keys_.begin() + 1, keys_.end());
+    return call({}, now);
+  }
   // The same hello, so that an answer counts however long the round trip is.
   call_->again_at = now + kBetweenHellos;
   transport_.send_now(*peer_, call_->hello);
 }
 
 void Channel::call(const Token& token, LocalTime now) {
-  call_ = Call{{key_, kPrologue, random_key()}, {}, now + kBetweenHellos};
+  call_ = Call{{keys_.front(), kPrologue, random_key()}, {}, now, now + kBetweenHellos};
   std::array<std::uint8_t, sizeof(Token) + 2> payload{};
   store_be(copy_bytes(token, payload.data()), static_cast<std::uint16_t>(mtu_));
   ByteWriter out(call_->hello);
-  out(Type::hello, key_name_);
+  out(number_, Type::hello, name_of(keys_.front()));
   call_->handshake.write(payload, out.take(payload.size() + Handshake::kOverhead));
   transport_.send_now(*peer_, call_->hello);
 }
 
 bool Channel::hear_hello(Bytes hello, wire::Endpoint from) {
-  if (hello.size() != sizeof(Hello) || static_cast<Type>(hello[0]) != Type::hello) return false;
-  if (load_be<std::uint64_t>(&hello[1]) != key_name_) return false;
+  if (hello.size() != sizeof(Hello) || static_cast<Type>(hello[kTypeAt]) != Type::hello) return false;
+  const auto key = std::ranges::find(keys_, load_be<std::uint64_t>(&hello[kFieldAt]), name_of);
+  if (key == keys_.end()) return false;
   if (offer_ && std::ranges::equal(hello, offer_->hello)) {
     transport_.send_now(from, offer_->welcome);
     return true;
   }
-  Handshake handshake(key_, kPrologue, random_key());
+  Handshake handshake(*key, kPrologue, random_key());
   std::array<std::uint8_t, sizeof(Token) + 2> payload{};
   if (!handshake.read(hello.subspan(kHeaderBytes), payload)) return false;
 
   Offer offer{token_in<Hello>(hello)};
   const bool is_fresh = token_in<Token>(payload) == token_;
   ByteWriter out(offer.welcome);
-  out(is_fresh ? Type::welcome : Type::retry);
+  out(number_, is_fresh ? Type::welcome : Type::retry);
   out.append(echo_of(hello));
   if (is_fresh) {
     const std::size_t mtu = std::min<std::size_t>(mtu_, load_be<std::uint16_t>(&payload[sizeof(Token)]));
@@ -109,7 +120,7 @@ bool Channel::hear_hello(Bytes hello, wire::Endpoint from) {
 
 // Only somebody who has seen the hello can forge a retry, and could as well drop the hello.
 bool Channel::hear_answer(Bytes answer, LocalTime arrived) {
-  ByteReader in(answer);
+  ByteReader in(answer.subspan(kTypeAt));
   Type type{};
   in(type);
   const Bytes echo = in.take(kEchoBytes);
@@ -138,7 +149,7 @@ std::optional<Bytes> Channel::hear_data(Bytes datagram, wire::Endpoint from, Loc
     ++counts_.forged;
     return std::nullopt;
   }
-  const auto counter = load_be<std::uint64_t>(&datagram[1]);
+  const auto counter = load_be<std::uint64_t>(&datagram[kFieldAt]);
   const MutableBytes content = MutableBytes(opened_).first(datagram.size() - kHeaderBytes - kTagBytes);
   const auto opens = [&](const Session& session) {
     return session.window.is_unused(counter) &&
@@ -169,7 +180,7 @@ std::optional<Bytes> Channel::hear_data(Bytes datagram, wire::Endpoint from, Loc
 void Channel::seal(Bytes content, MutableBytes datagram) {
   CORVANE_ASSERT(session_ && content.size() <= content_bytes());
   ByteWriter out(datagram);
-  out(Type::data, ++session_->sent);
+  out(number_, Type::data, ++session_->sent);
   session_->ciphers.out.encrypt(session_->sent, content, out.take(content.size() + kTagBytes));
 }
 

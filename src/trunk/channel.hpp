@@ -1,10 +1,11 @@
 // An encrypted, authenticated channel of datagrams between two ends that share a key. One end calls, and may be behind
 // NAT. The other listens, and answers wherever the caller's newest datagram came from.
 //
-//   hello:    type (1)  key's name (8)  Noise's first message, with  token (16)  MTU (2)
-//   retry:    type (1)  the start of the hello's ephemeral key (16)  token (16)
-//   welcome:  type (1)  the start of the hello's ephemeral key (16)  Noise's second message, with  MTU (2)
-//   data:     type (1)  counter (8)  encrypted content  tag (16)
+//   header:   the trunk's number (4)  type (1)
+//   hello:    header  key's name (8)  Noise's first message, with  token (16)  MTU (2)
+//   retry:    header  the start of the hello's ephemeral key (16)  token (16)
+//   welcome:  header  the start of the hello's ephemeral key (16)  Noise's second message, with  MTU (2)
+//   data:     header  counter (8)  encrypted content  tag (16)
 //
 // A hello counts only with the listener's token, which is drawn again each time that one has. So a recorded hello gets
 // a short retry and changes nothing, and neither end needs a calendar or a disk.
@@ -23,7 +24,10 @@ inline constexpr std::size_t kLeastMtu = 576;
 inline constexpr std::size_t kMostMtu = 65'535;
 
 /// What IP, UDP and the channel add to a datagram's content.
-inline constexpr std::size_t kDatagramOverhead = 28 + 9 + kTagBytes;
+inline constexpr std::size_t kDatagramOverhead = 28 + 13 + kTagBytes;
+
+/// It is no secret. Trunks that listen on one UDP port are told apart by it.
+using Number = std::uint32_t;
 
 /// Where datagrams leave.
 class Transport {
@@ -46,8 +50,9 @@ class Channel {
     std::uint64_t moves = 0;     ///< of the caller's address, within a session
   };
 
-  /// With a `listener`, this end calls that address. `mtu` includes the IP header.
-  Channel(const Key& key, std::optional<wire::Endpoint> listener, std::size_t mtu, Transport& transport);
+  /// With a `listener`, this end calls that address, and tries its `keys` in turn. `mtu` includes the IP header.
+  Channel(Number number, std::vector<Key> keys, std::optional<wire::Endpoint> listener, std::size_t mtu,
+          Transport& transport);
 
   /// The content of an authentic datagram that has not come before, until the next call. It may begin a session.
   std::optional<Bytes> receive(Bytes datagram, wire::Endpoint from, LocalTime arrived);
@@ -69,8 +74,8 @@ class Channel {
 
  private:
   using Token = std::array<std::uint8_t, 16>;
-  using Hello = std::array<std::uint8_t, 9 + Handshake::kOverhead + sizeof(Token) + 2>;
-  using Welcome = std::array<std::uint8_t, 17 + Handshake::kOverhead + 2>;
+  using Hello = std::array<std::uint8_t, 13 + Handshake::kOverhead + sizeof(Token) + 2>;
+  using Welcome = std::array<std::uint8_t, 21 + Handshake::kOverhead + 2>;
 
   struct Session {
     Handshake::Ciphers ciphers;
@@ -83,6 +88,7 @@ class Channel {
   struct Call {
     Handshake handshake;
     Hello hello{};
+    LocalTime began;
     LocalTime again_at;
   };
 
@@ -99,8 +105,8 @@ class Channel {
   std::optional<Bytes> hear_data(Bytes datagram, wire::Endpoint from, LocalTime arrived);
   void seal(Bytes content, MutableBytes datagram);
 
-  Key key_;
-  std::uint64_t key_name_;  ///< so that strangers' hellos cost no work
+  Number number_;
+  std::vector<Key> keys_;  ///< a caller uses the first
   bool calls_;
   std::size_t mtu_;
   Transport& transport_;

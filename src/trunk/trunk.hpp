@@ -15,7 +15,8 @@ namespace corvane::trunk {
 inline constexpr timing::StampQuality kStampQuality{.noise = 20us, .far_from_wire = true};
 
 struct Settings {
-  Key key{};
+  Number number = 0;
+  std::vector<Key> keys;                       ///< the best first. The ends need one in common
   std::optional<wire::Endpoint> listener;      ///< which this end calls. Without one, this end listens
   std::size_t mtu = 1500;                      ///< the ends agree on the smaller
   Duration latency = 100ms;                    ///< after which a lost frame is no longer asked for

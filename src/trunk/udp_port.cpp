@@ -117,8 +117,12 @@ class UdpPort final : public ports::Port {
     warning_due_ = now + kBetweenWarnings;
     if (const std::uint64_t lost = status.pieces.unrepaired - warned_.pieces.unrepaired; lost > 0)
       spdlog::warn("the trunk {} has lost {} datagrams that could not be repaired in time", name_, lost);
-    if (const std::uint64_t forged = status.channel.forged - warned_.channel.forged; forged > 0 && !had_carrier_)
-      spdlog::warn("the trunk {} has refused {} datagrams; check that both its ends have the same key", name_, forged);
+    if (status.channel.sessions == 0 && status.peer && !std::exchange(has_told_of_no_answer_, true)) {
+      spdlog::warn(
+          "the trunk {} has no answer from {}:{}; check that its switch runs, that UDP gets there, and that both "
+          "machines have their folders from the same deployment",
+          name_, wire::dotted(status.peer->address), status.peer->port);
+    }
     warned_ = status;
   }
 
@@ -136,16 +140,20 @@ class UdpPort final : public ports::Port {
   std::uint64_t too_old_ = 0;
 
   bool had_carrier_ = false;
+  bool has_told_of_no_answer_ = false;
   TrueTime warning_due_ = native::machine_now() + kBetweenWarnings;
   Trunk::Status warned_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<ports::Port>> open_udp_port(ports::Poller& poller, std::string name, wire::Endpoint own,
-                                                   const Settings& settings) {
+Result<std::unique_ptr<ports::Port>> UdpPorts::open(ports::Poller& poller, std::string name, const Settings& settings) {
   // All that could still play. A switch that is behind would only fall further behind by asking for it again.
-  Result<std::unique_ptr<UdpSocket>> socket = UdpSocket::open(own, bytes_in(settings.latency, settings) + (1 << 20));
+  const std::size_t buffer_bytes = bytes_in(settings.latency, settings) + (1 << 20);
+  if (!settings.listener) listening_.push_back(settings.number);
+  Result<std::unique_ptr<UdpSocket>> socket = settings.listener
+                                                  ? UdpSocket::open({own_.address, 0}, buffer_bytes)
+                                                  : UdpSocket::open_shared(own_, buffer_bytes, listening_);
   if (!socket) return fail("the trunk {}: {}", name, socket.error().message);
   if (const std::size_t least = bytes_in(kLeastBuffered, settings); (*socket)->buffer_bytes() < least) {
     spdlog::warn("the trunk {} has a buffer of only {} bytes; raise net.core.rmem_max and wmem_max to {} or more", name,

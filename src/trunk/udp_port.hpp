@@ -1,4 +1,4 @@
-// A switch's port on a trunk, with a UDP socket of its own, so that a flood on one trunk fills no other's buffer.
+// A switch's ports on trunks. Each has a UDP socket of its own, so that a flood on one trunk fills no other's buffer.
 #pragma once
 
 #include "ports/poller.hpp"
@@ -7,8 +7,18 @@
 
 namespace corvane::trunk {
 
-/// `name` is for the log. A calling end may leave `own` zero.
-Result<std::unique_ptr<ports::Port>> open_udp_port(ports::Poller& poller, std::string name, wire::Endpoint own,
-                                                   const Settings& settings);
+/// Opens the trunks of one switch. Those that listen share one UDP port, and must be closed together.
+class UdpPorts {
+ public:
+  /// Those that call use its address too, with a port that the host chooses.
+  explicit UdpPorts(wire::Endpoint own) : own_(own) {}
+
+  /// `name` is for the log.
+  Result<std::unique_ptr<ports::Port>> open(ports::Poller& poller, std::string name, const Settings& settings);
+
+ private:
+  wire::Endpoint own_;
+  std::vector<Number> listening_;
+};
 
 }  // namespace corvane::trunk

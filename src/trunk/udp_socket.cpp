@@ -1,5 +1,6 @@
 #include "trunk/udp_socket.hpp"
 
+#include <linux/filter.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/udp.h>
@@ -59,6 +60,24 @@ Duration raw_ahead_of_wall() {
   return native::machine_now() - TrueTime{} - wall;
 }
 
+Result<std::unique_ptr<UdpSocket>> open_socket(wire::Endpoint own, std::size_t buffer_bytes, bool shares_port) {
+  Descriptor made(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (made && shares_port) set(made, SOL_SOCKET, SO_REUSEPORT, 1);
+  const sockaddr_in address = address_of(own);
+  if (!made || bind(made.number(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
+    return refused(fmt::format("listen on UDP port {} of {}", own.port, wire::dotted(own.address)));
+  }
+  const int bytes = static_cast<int>(std::min<std::size_t>(buffer_bytes, 512 << 20));
+  if (!set(made, SOL_SOCKET, SO_RCVBUFFORCE, bytes)) set(made, SOL_SOCKET, SO_RCVBUF, bytes);
+  if (!set(made, SOL_SOCKET, SO_SNDBUFFORCE, bytes)) set(made, SOL_SOCKET, SO_SNDBUF, bytes);
+  set(made, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  set(made, SOL_UDP, UDP_GRO, 1);
+  set(made, SOL_IP, IP_TOS, wire::kDefaultMarks.audio << 2);
+  // Where a path is narrower than was said, fragments are better than nothing.
+  set(made, SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
+  return std::make_unique<UdpSocket>(std::move(made));
+}
+
 }  // namespace
 
 Result<wire::Endpoint> resolve(const std::string& host, std::uint16_t port) {
@@ -73,20 +92,27 @@ Result<wire::Endpoint> resolve(const std::string& host, std::uint16_t port) {
 }
 
 Result<std::unique_ptr<UdpSocket>> UdpSocket::open(wire::Endpoint own, std::size_t buffer_bytes) {
-  Descriptor made(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  const sockaddr_in address = address_of(own);
-  if (!made || bind(made.number(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
-    return refused(fmt::format("listen on UDP port {} of {}", own.port, wire::dotted(own.address)));
+  return open_socket(own, buffer_bytes, false);
+}
+
+Result<std::unique_ptr<UdpSocket>> UdpSocket::open_shared(wire::Endpoint own, std::size_t buffer_bytes,
+                                                          std::span<const Number> numbers) {
+  // Or the first would share the port with another program of this user's.
+  if (numbers.size() == 1) {
+    if (const auto alone = open(own, 0); !alone) return tl::unexpected(alone.error());
   }
-  const int bytes = static_cast<int>(std::min<std::size_t>(buffer_bytes, 512 << 20));
-  if (!set(made, SOL_SOCKET, SO_RCVBUFFORCE, bytes)) set(made, SOL_SOCKET, SO_RCVBUF, bytes);
-  if (!set(made, SOL_SOCKET, SO_SNDBUFFORCE, bytes)) set(made, SOL_SOCKET, SO_SNDBUF, bytes);
-  set(made, SOL_SOCKET, SO_TIMESTAMPNS, 1);
-  set(made, SOL_UDP, UDP_GRO, 1);
-  set(made, SOL_IP, IP_TOS, wire::kDefaultMarks.audio << 2);
-  // Where a path is narrower than was said, fragments are better than nothing.
-  set(made, SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
-  return std::make_unique<UdpSocket>(std::move(made));
+  Result<std::unique_ptr<UdpSocket>> made = open_socket(own, buffer_bytes, true);
+  if (!made) return made;
+  std::vector<sock_filter> steps{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0)};
+  for (std::uint32_t place = 0; place < numbers.size(); ++place) {
+    steps.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, numbers[place], 0, 1));
+    steps.push_back(BPF_STMT(BPF_RET | BPF_K, place));
+  }
+  steps.push_back(BPF_STMT(BPF_RET | BPF_K, ~0U));  // the kernel then spreads strangers by their addresses
+  const sock_fprog program{static_cast<std::uint16_t>(steps.size()), steps.data()};
+  if (setsockopt((*made)->descriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof program) != 0)
+    return refused(fmt::format("share UDP port {} between trunks", own.port));
+  return made;
 }
 
 UdpSocket::UdpSocket(Descriptor socket)

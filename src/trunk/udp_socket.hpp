@@ -25,6 +25,11 @@ class UdpSocket final : public Transport {
   /// An address or a port of zero is the host's to choose. `buffer_bytes` is asked of the kernel, each way.
   static Result<std::unique_ptr<UdpSocket>> open(wire::Endpoint own, std::size_t buffer_bytes);
 
+  /// One of several on the same port. `numbers` are the trunks of all so far, in the order of their opening, ending
+  /// with this one's. Each socket gets the datagrams that begin with its number, for as long as all stay open.
+  static Result<std::unique_ptr<UdpSocket>> open_shared(wire::Endpoint own, std::size_t buffer_bytes,
+                                                        std::span<const Number> numbers);
+
   explicit UdpSocket(Descriptor socket);
 
   /// With PTP's DSCP. What is queued has audio's.

@@ -74,7 +74,7 @@ class Cable {
 
     Cable& cable;
     wire::Endpoint address;
-    Settings settings{.key = {1}, .bits_per_second = 100'000'000};
+    Settings settings{.keys = {{1}}, .bits_per_second = 100'000'000};
     Oscillator oscillator;
     Conditions outward;
     Trunk::Deliver deliver = [](Bytes, LocalTime) {};

@@ -158,12 +158,20 @@ TEST(Trunk, CarriesPtpThatIsLongerThanADatagram) {
 
 TEST(Trunk, HasNoCarrierWithAnotherKey) {
   Cable cable;
-  cable.caller.settings.key = {2};
+  cable.caller.settings.keys = {{2}};
   cable.listener.start();
   cable.caller.start();
   EXPECT_FALSE(cable.gets_carrier_within(2s));
   EXPECT_EQ(cable.listener.bytes_sent, 0);
   EXPECT_GT(cable.listener.trunk->status().channel.forged, 0);
+}
+
+TEST(Trunk, ConnectsWhileOnlyOneEndHasBeenGivenANewKey) {
+  for (const bool callers : {false, true}) {
+    Cable cable;
+    (callers ? cable.caller : cable.listener).settings.keys = {{3}, {2}, {1}};
+    cable.connect();
+  }
 }
 
 TEST(Trunk, ConnectsThroughHeavyLossAndOverALongPath) {
@@ -244,7 +252,7 @@ TEST(Trunk, RecordedHellosDoNotKeepACallerOut) {
     ASSERT_TRUE(cable.has_carrier());
     for (Cable::Datagram& datagram : std::exchange(cable.caller.recorded, {})) {
       datagram.from.port = 666;
-      if (datagram.bytes[0] == 1) hellos.push_back(datagram);
+      if (datagram.bytes[4] == 1) hellos.push_back(datagram);
     }
   }
 }

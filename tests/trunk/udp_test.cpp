@@ -86,19 +86,20 @@ struct Switch final : ports::Port::Receiver {
   std::map<platform::StampTag, TrueTime> departures;
 };
 
-struct UdpPorts : testing::Test {
-  UdpPorts() {
-    // An address of its own, so that no other test takes the port in between.
-    const wire::Ipv4 own{wire::Ipv4::of(127, 64, 0, 0).bits + static_cast<std::uint32_t>(getpid())};
-    upper.port = open_udp_port(poller, "down", {own, 7400}, {.key = {1}}).value();
-    lower.port = open_udp_port(poller, "up", kLoopback, {.key = {1}, .listener = wire::Endpoint{own, 7400}}).value();
+/// Two trunks that listen on one port.
+struct OnLoopback : testing::Test {
+  OnLoopback() {
+    UdpPorts hub(own);
+    other_upper.port = hub.open(poller, "other", {.number = 8, .keys = {{2}}}).value();
+    upper.port = hub.open(poller, "down", {.number = 7, .keys = {{1}}}).value();
+    lower.port = UdpPorts(kLoopback).open(poller, "up", {.number = 7, .keys = {{1}}, .listener = own}).value();
+    other_lower.port = UdpPorts(kLoopback).open(poller, "up", {.number = 8, .keys = {{2}}, .listener = own}).value();
   }
 
   bool eventually(const std::function<bool()>& condition) {
     for (const TrueTime until = machine_now() + 1min; !condition(); poller.wait(1ms)) {
       if (machine_now() > until) return false;
-      upper.take_turn();
-      lower.take_turn();
+      for (Switch* each : {&upper, &lower, &other_upper, &other_lower}) each->take_turn();
     }
     return true;
   }
@@ -109,12 +110,21 @@ struct UdpPorts : testing::Test {
     return {frame.begin(), frame.end()};
   }
 
+  /// An address of this process's own, so that no other test has the port.
+  wire::Endpoint own{{wire::Ipv4::of(127, 64, 0, 0).bits + static_cast<std::uint32_t>(getpid())}, 7400};
   ports::Poller poller;
   Switch upper;
   Switch lower;
+  Switch other_upper;
+  Switch other_lower;
 };
 
-TEST_F(UdpPorts, CarryFramesAndStampPtpNoEarlierThanItLeft) {
+TEST_F(OnLoopback, TrunksShareAPortWithEachOtherAndWithNobodyElse) {
+  EXPECT_FALSE(UdpPorts(own).open(poller, "second", {.number = 7, .keys = {{1}}}));
+  EXPECT_TRUE(eventually([&] { return upper.port->has_carrier() && other_upper.port->has_carrier(); }));
+}
+
+TEST_F(OnLoopback, PortsCarryFramesAndStampPtpNoEarlierThanItLeft) {
   ASSERT_TRUE(eventually([&] { return upper.port->has_carrier() && lower.port->has_carrier(); }));
   for (std::uint8_t n = 1; n <= 40; ++n) {
     lower.port->send(frame_to(5004, Buffer(1200, n)), {}, platform::kNoStamp);
@@ -129,7 +139,7 @@ TEST_F(UdpPorts, CarryFramesAndStampPtpNoEarlierThanItLeft) {
   }
 }
 
-TEST_F(UdpPorts, ShowTheFarEndNoCarrierWhileDisabled) {
+TEST_F(OnLoopback, PortsShowTheFarEndNoCarrierWhileDisabled) {
   for (const bool enabled : {true, false, true}) {
     upper.port->set_enabled(enabled);
     EXPECT_TRUE(

@@ -46,8 +46,8 @@ struct Ends {
   std::size_t frames = 0;
   Inputs handshake;
   Inputs contents;
-  trunk::Channel caller{kKey, kListener, trunk::kLeastMtu, from_caller};
-  trunk::Trunk listener{{.key = kKey, .mtu = trunk::kLeastMtu, .latency = 20ms, .bits_per_second = 1'000'000},
+  trunk::Channel caller{0, {kKey}, kListener, trunk::kLeastMtu, from_caller};
+  trunk::Trunk listener{{.keys = {kKey}, .mtu = trunk::kLeastMtu, .latency = 20ms, .bits_per_second = 1'000'000},
                         from_listener,
                         [this](Bytes frame, LocalTime arrived) {
                           CORVANE_ASSERT(frame.size() >= wire::kEthernetHeaderSize);
