@@ -9,8 +9,13 @@ namespace {
 
 constexpr float kFullScale = 1 << 23;
 
-/// A card that is a period and this much out of step jumps.
-constexpr Duration kMostLag = 1ms;
+constexpr Duration kMostLag = CardPace::kMostLag;
+
+/// A jump within so many periods of the last belongs to the same break.
+constexpr std::uint64_t kSameBreak = 8;
+
+/// An input that goes back by more than this is on another count of samples.
+constexpr std::int64_t kLongestOverlap = media::samples_in(1s);
 
 /// An output with a negative trim takes its samples up to this long after their time.
 constexpr Duration kLongestTrim = 100ms;
@@ -49,11 +54,24 @@ void CardBridge::change_card(double card_rate, std::size_t period) {
   period_ = period;
   from_card_ = Resampler(card_rate, media::kSampleRate);
   to_card_ = Resampler(media::kSampleRate, card_rate);
-  lookahead_ = from_seconds(std::max(static_cast<double>(from_card_.lookahead()) / card_rate,
-                                     static_cast<double>(to_card_.lookahead()) / media::kSampleRate));
   for (std::size_t input = 0; input < inputs(); ++input) inputs_[input]->history = from_card_.new_history();
   for (std::size_t output = 0; output < outputs(); ++output) outputs_[output]->history = to_card_.new_history();
-  must_restart_ = true;
+  pace_.reset(expects_word_clock_);
+  choose_filters();
+}
+
+void CardBridge::expect_word_clock() {
+  expects_word_clock_ = true;
+  change_card(card_rate_, period_);
+}
+
+void CardBridge::choose_filters() {
+  const bool is_short = pace_.is_locked() && card_rate_ == media::kSampleRate;
+  from_card_.set_short(is_short);
+  to_card_.set_short(is_short);
+  lookahead_ = from_seconds(std::max(static_cast<double>(from_card_.lookahead()) / card_rate_,
+                                     static_cast<double>(to_card_.lookahead()) / media::kSampleRate));
+  word_clock_ = pace_.word_clock();
 }
 
 Duration CardBridge::input_wait(std::size_t channel) const {
@@ -71,31 +89,25 @@ bool CardBridge::is_awaited(std::size_t channel, media::SampleTime end, TrueTime
 
 void CardBridge::exchange(TrueTime now, Duration ahead, std::size_t frames, std::span<const float* const> in,
                           std::span<float* const> out) {
-  if (const std::optional<TrueTime> slipped_to = loop_.take_slip()) restart(*slipped_to, ahead, frames);
-  const bool is_far_out =
-      std::abs(loop_.lag(now)) > seconds(period_time() + kMostLag) || std::abs(offset_.lag(ahead)) > seconds(kMostLag);
-  if (std::exchange(must_restart_, false) || frames != period_ || is_far_out) restart(now, ahead, frames);
-  if (xrun_) {  // after any restart, which would cut the doubt short
+  if (frames != period_) {
+    period_ = frames;
+    pace_.demand_jump();
+  }
+  if (xrun_) {
     in_doubt_ = true;
     xrun_ = false;
-    loop_.doubt();
+    pace_.note_xrun();
   }
-  in_doubt_ = loop_.is_in_doubt();
-  const double span = static_cast<double>(frames) / card_rate_;
-  const double ratio = (loop_.pace(now, span) + offset_.gain(ahead, span)) * media::kSampleRate / card_rate_;
-  offset_.add_lag(loop_.take_correction());
-  drift_ppm_ = loop_.drift_ppm() + offset_.rate_ppm();
-
-  double samples = ratio * static_cast<double>(frames);
-  if (word_clock_) {
-    samples = word_clock_->advance(samples, static_cast<double>(frames), fraction_);
-    is_bit_exact_ = word_clock_->is_exact();
-  }
-  const double whole = std::floor(fraction_ + samples);
-  fraction_ += samples - whole;
-  position_.n += static_cast<std::int64_t>(whole);
+  const CardPace::Period period{now, ahead, frames, card_rate_};
+  if (pace_.place(period)) restart();
+  ++periods_since_start_;
+  // The period that ends a slide is not in step at its start.
+  if (in_doubt_ && pace_.is_in_step()) in_doubt_ = false;
+  pace_.advance(period);
+  if (pace_.word_clock() != word_clock_) choose_filters();
+  drift_ppm_.store(pace_.drift_ppm(), std::memory_order_relaxed);
   record(in, frames);
-  next_period_ = now + period_time();
+  next_period_ = pace_.next_period();
   delivered_until_ = recorded_until_.n;
   play(out, frames);
   if (!expects_receipts_) note_receipt();
@@ -105,7 +117,7 @@ void CardBridge::exchange(TrueTime now, Duration ahead, std::size_t frames, std:
 void CardBridge::record(std::span<const float* const> in, std::size_t frames) {
   for (std::size_t channel = 0; channel < in.size(); ++channel) join(*inputs_[channel]);
   const double step = (static_cast<double>(frames) - from_card_.position()) /
-                      (static_cast<double>(position_ - recorded_until_) + fraction_);
+                      (static_cast<double>(pace_.position() - recorded_until_) + pace_.fraction());
   for (std::size_t done = 0; done < frames;) {
     const Resampler::Pass pass = from_card_.plan(step, frames - done, Resampler::kMostOut);
     for (std::size_t channel = 0; channel < in.size(); ++channel) {
@@ -113,8 +125,17 @@ void CardBridge::record(std::span<const float* const> in, std::size_t frames) {
       std::array<float, Resampler::kMostOut> samples;
       from_card_.run(input.history, in[channel] + done, samples.data());
       std::int64_t next = recorded_until_.n - input.delay_in_use;
-      if (std::abs(next - input.filled_until) > 1 << kInputRingBits) input.filled_from = next;
-      for (const float sample : std::span(samples).first(pass.written)) input.ring.put({next++}, level_of(sample));
+      // After a jump back, what has been delivered stays as it is, since one lane may have sent it already.
+      const std::int64_t overlap = input.filled_until - next;
+      if (overlap > kLongestOverlap || overlap < -(1 << kInputRingBits)) {
+        input.filled_from = next;
+      } else if (overlap >= std::int64_t(pass.written)) {
+        continue;
+      }
+      const std::size_t kept = overlap > 0 && overlap <= kLongestOverlap ? overlap : 0;
+      next += std::int64_t(kept);
+      for (const float sample : std::span(samples).first(pass.written).subspan(kept))
+        input.ring.put({next++}, level_of(sample));
       input.filled_until.store(next, std::memory_order_release);
     }
     recorded_until_.n += static_cast<std::int64_t>(pass.written);
@@ -129,7 +150,8 @@ void CardBridge::play(std::span<float* const> out, std::size_t frames) {
   const std::int64_t muted_until = muted_until_;  // before its start, which set_muted() writes first
   const std::int64_t muted_from = muted_from_;
   const double step =
-      (static_cast<double>(position_.n - taken_until_) + fraction_ - to_card_.position()) / static_cast<double>(frames);
+      (static_cast<double>(pace_.position().n - taken_until_) + pace_.fraction() - to_card_.position()) /
+      static_cast<double>(frames);
   for (std::size_t done = 0; done < frames;) {
     const Resampler::Pass pass = to_card_.plan(step, Resampler::kMostIn, frames - done);
     // The horizon moves before the rings are read: see publish_outputs().
@@ -195,21 +217,16 @@ bool CardBridge::join(Channel& channel) const {
   return true;
 }
 
-void CardBridge::restart(TrueTime now, Duration ahead, std::size_t frames) {
-  if (starts_++ > 0) ++jumps_;
-  period_ = frames;
-  // The channels begin on a whole sample, and the offset loop steers away the fraction that is left.
-  const media::SampleTime nearest = media::sample_at(ShowTime{now.ns} + ahead + Duration{1s} / media::kSampleRate / 2);
-  loop_.restart(now);
-  offset_.restart(Duration{media::time_of(nearest).ns - now.ns});
-  position_ = recorded_until_ = nearest;
-  fraction_ = 0;
-  taken_until_.exchange(nearest.n);  // see publish_outputs()
-  const media::SampleTime stopped{given_until_.exchange(nearest.n)};
-  if (starts_ > 1) skipped_.push({stopped, nearest});
+void CardBridge::restart() {
+  if (starts_++ > 0 && std::exchange(periods_since_start_, 0) > kSameBreak) ++jumps_;
+  const media::SampleTime position = pace_.position();
+  recorded_until_ = position;
+  const media::SampleTime taken{taken_until_.exchange(position.n)};  // see publish_outputs()
+  const media::SampleTime stopped{given_until_.exchange(position.n)};
+  // What the resampler had taken ahead is lost too, even in a jump back.
+  if (starts_ > 1) skipped_.push({stopped, std::max(position, taken)});
   from_card_.restart();
   to_card_.restart();
-  if (word_clock_) word_clock_.emplace();
 }
 
 }  // namespace corvane::native

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "native/card_levels.hpp"
-#include "native/drift_loop.hpp"
+#include "native/card_pace.hpp"
 #include "native/resampler.hpp"
 #include "native/sound_ring.hpp"
 
@@ -32,26 +32,30 @@ class CardBridge {
   /// From that same thread, while nothing calls exchange(). The rings keep what they hold.
   void change_card(double card_rate, std::size_t period);
 
-  /// The card's word clock is said to follow show time. While it is seen to, samples pass unchanged. Before the first
-  /// exchange().
-  void expect_word_clock() { word_clock_.emplace(); }
-  bool is_bit_exact() const { return is_bit_exact_; }
+  /// The card's word clock is said to follow show time. Until it is seen not to, samples pass unchanged and with no
+  /// lookahead. Before the first exchange().
+  void expect_word_clock();
+  CardClock word_clock() const { return word_clock_; }
 
   /// One period, which began at `now` by the machine's crystal. Show time is `ahead` of that.
   void exchange(TrueTime now, Duration ahead, std::size_t frames, std::span<const float* const> in,
                 std::span<float* const> out);
 
-  /// The card has missed a period. If it lost time by that, it is back in step within half a second. From any thread.
+  /// The card has missed a period. If it lost time by that, it jumps within a few periods, and slides the last samples
+  /// within half a second. From any thread.
   void note_xrun() { xrun_ = true; }
 
   /// The card has been stopped and started again, so it jumps with its next period. From the card's thread.
-  void note_restart() { xrun_ = must_restart_ = true; }
+  void note_restart() {
+    xrun_ = true;
+    pace_.demand_jump();
+  }
 
   /// For a card that may refuse a period after exchange(), which is then part of an outage. Before the first.
   void expect_receipts() { expects_receipts_ = true; }
 
   /// The card has taken the last period. From the card's thread.
-  void note_receipt() { given_until_ = position_.n; }
+  void note_receipt() { given_until_ = pace_.position().n; }
 
   /// Empties the outputs' rings of what was due well before `now`, or it would sound when their laps come round again.
   /// From one thread, every few seconds for as long as nothing calls exchange().
@@ -110,7 +114,7 @@ class CardBridge {
 
   double drift_ppm() const { return drift_ppm_; }
 
-  /// How often the card was so far out of step that it had to jump, which is heard.
+  /// How often the card was so far out of step that it had to jump, which is heard. Jumps in quick succession are one.
   std::uint64_t jumps() const { return jumps_; }
 
  private:
@@ -132,7 +136,8 @@ class CardBridge {
   void play(std::span<float* const> out, std::size_t frames);
   /// True in its first period after a start or a jump.
   bool join(Channel& channel) const;
-  void restart(TrueTime now, Duration ahead, std::size_t frames);
+  void restart();
+  void choose_filters();
 
   std::atomic<double> card_rate_;
   Resampler from_card_;
@@ -143,22 +148,19 @@ class CardBridge {
   std::atomic<std::size_t> input_count_ = 0;
   std::atomic<std::size_t> output_count_ = 0;
   CardLevels levels_{kMostChannels};
-  bool must_restart_ = true;
-  media::SampleTime position_;                 ///< of the next period's first frame
-  double fraction_ = 0;                        ///< of a sample, after that
+  CardPace pace_;
   media::SampleTime recorded_until_;           ///< for an input with no delay
   std::atomic<std::int64_t> taken_until_ = 0;  ///< for an output with no delay
-  std::atomic<std::int64_t> given_until_ = 0;  ///< position_, once the card has that period. The resampler has the rest
+  std::atomic<std::int64_t> given_until_ = 0;  ///< the end of the last period that the card has. The resampler has more
   std::int64_t dropped_until_ = 0;
   bool expects_receipts_ = false;
   std::atomic<std::int64_t> delivered_until_ = 0;  ///< recorded_until_, once every input has its samples
   std::atomic<TrueTime> next_period_{};
-  DriftLoop loop_;
-  OffsetLoop offset_;
-  std::optional<WordClockLock> word_clock_;
-  std::atomic<bool> is_bit_exact_ = false;
+  bool expects_word_clock_ = false;
+  std::atomic<CardClock> word_clock_ = CardClock::none;
   std::atomic<std::size_t> period_;
   std::uint64_t starts_ = 0;
+  std::uint64_t periods_since_start_ = 0;
   std::atomic<bool> xrun_ = false;
   std::atomic<bool> in_doubt_ = false;
   std::atomic<std::int64_t> muted_from_ = 0;

@@ -21,9 +21,9 @@ struct CardOptions {
   /// Off, because a server that is already running may have its own patch. Turn it on when output N should be the
   /// card's channel N. The journal has no entry on this choice; the nearest is journal/sound-card-delay.md.
   bool connect = false;
-  /// The card's word clock comes from show time. Once the card is seen to keep to it, nothing is resampled, so the path
-  /// is bit-exact. Off, because a free crystal that is nearly right would then wander by two samples. Turn it on where
-  /// the card is clocked from the grandmaster. See journal/short-way-to-the-card.md.
+  /// The card's word clock comes from show time. Until the card is seen to drift, nothing is resampled, so the path is
+  /// bit-exact and 0.46 ms shorter. Off, because a free crystal that is nearly right would then wander by two samples.
+  /// Turn it on where the card is clocked from the grandmaster. See journal/xruns-and-word-clock.md.
   bool word_clock = false;
   // In samples: the delay that the sound system does not report, such as its converters'.
   int input_trim = 0;

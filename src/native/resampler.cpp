@@ -33,6 +33,12 @@ std::size_t taps_for(double from_rate, double lower_rate) {
   return 2 * kWidth * static_cast<std::size_t>(std::ceil(from_rate / (lower_rate - 2 * audible)));
 }
 
+/// Lagrange's, for a place that is `x` after the second of four points.
+std::array<float, 4> cubic_weights(float x) {
+  return {-x * (x - 1) * (x - 2) / 6, (x + 1) * (x - 1) * (x - 2) / 2, -(x + 1) * x * (x - 2) / 2,
+          (x + 1) * x * (x - 1) / 6};
+}
+
 float dot(const float* left, const float* right, std::size_t count) {
   Floats even{};
   Floats odd{};
@@ -68,29 +74,35 @@ Resampler::Resampler(double from_rate, double to_rate)
 
 Resampler::Pass Resampler::plan(double step, std::size_t available, std::size_t wanted) {
   available = std::min(available, kMostIn);
-  std::array<double, kMostOut> fractions{};
+  const auto rounded = [](double place) { return std::rint(place / kGrain) * kGrain; };
+  const double first = std::rint(position_);
+  is_copy_ =
+      has_equal_rates_ && rounded(position_) == first && rounded(position_ + kMostOut * step) == first + kMostOut;
+  const auto ahead = static_cast<std::ptrdiff_t>(is_copy_ && is_short_ ? 0 : lookahead());
   for (pass_ = {}; pass_.written < std::min(wanted, kMostOut); ++pass_.written, position_ += step) {
-    // The history is as long as the filter, so where the taps start is also how much input they need.
-    const double start = std::rint(position_ / kGrain) * kGrain + static_cast<double>(lookahead() + 1);
-    const auto needed = static_cast<std::size_t>(start);
+    const double place = rounded(position_);
+    const auto before = static_cast<std::ptrdiff_t>(std::floor(place));
+    // After a change to the short filter, the first outputs need nothing but the history.
+    const auto needed = static_cast<std::size_t>(std::max<std::ptrdiff_t>(before + 1 + ahead, 0));
     pass_.read = std::min(needed, available);
     if (needed > available) break;
-    starts_[pass_.written] = needed;
-    fractions[pass_.written] = start - static_cast<double>(needed);
+    starts_[pass_.written] = taps_ + before + (is_copy_ ? 0 : 1 + ahead - taps_in_use());
+    if (!is_copy_) set_coefficients(pass_.written, place - static_cast<double>(before));
   }
   position_ -= static_cast<double>(pass_.read);
-  is_copy_ = has_equal_rates_ && std::ranges::max(fractions) == 0;
-  for (std::size_t output = 0; output < pass_.written && !is_copy_; ++output)
-    set_coefficients(output, fractions[output]);
   return pass_;
 }
 
-// Lagrange's cubic through the four nearest rows.
+std::size_t Resampler::taps_in_use() const { return is_short_ ? 2 * kWidth : taps_; }
+
 void Resampler::set_coefficients(std::size_t output, double fraction) {
+  if (is_short_) {
+    std::ranges::copy(cubic_weights(static_cast<float>(fraction)),
+                      std::fill_n(&coefficients_[output * taps_], kWidth, 0.0F));
+    return;
+  }
   const auto row = static_cast<std::size_t>(fraction * kPhases);
-  const auto x = static_cast<float>(fraction * kPhases - static_cast<double>(row));
-  const std::array weights{-x * (x - 1) * (x - 2) / 6, (x + 1) * (x - 1) * (x - 2) / 2, -(x + 1) * x * (x - 2) / 2,
-                           (x + 1) * x * (x - 1) / 6};
+  const std::array weights = cubic_weights(static_cast<float>(fraction * kPhases - static_cast<double>(row)));
   for (std::size_t tap = 0; tap < taps_; tap += kWidth) {
     Floats sum{};
     for (std::size_t each = 0; each < weights.size(); ++each)
@@ -103,13 +115,12 @@ void Resampler::run(History& history, const float* in, float* out) {
   const auto end = std::copy_n(in, pass_.read, std::ranges::copy(history, window_.begin()).out);
   std::copy(end - std::ssize(history), end, history.begin());
   if (is_copy_) {
-    for (std::size_t output = 0; output < pass_.written; ++output)
-      out[output] = window_[starts_[output] + lookahead() - 1];
+    for (std::size_t output = 0; output < pass_.written; ++output) out[output] = window_[starts_[output]];
   } else if (std::all_of(window_.begin(), end, [](float sample) { return sample == 0; })) {
     std::fill_n(out, pass_.written, 0.0F);
   } else {
     for (std::size_t output = 0; output < pass_.written; ++output)
-      out[output] = dot(&window_[starts_[output]], &coefficients_[output * taps_], taps_);
+      out[output] = dot(&window_[starts_[output]], &coefficients_[output * taps_], taps_in_use());
   }
 }
 

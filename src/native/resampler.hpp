@@ -28,8 +28,12 @@ class Resampler {
 
   History new_history() const { return History(taps_); }
 
-  /// How many input samples must follow a place before the output for that place can be written.
-  std::size_t lookahead() const { return taps_ / 2; }
+  /// For equal rates that keep step. Copies then look no sample ahead, and the rest is a cubic through four samples,
+  /// which is up to 1.1 dB down at 12 kHz. The sound goes on unbroken through a change.
+  void set_short(bool is_short) { is_short_ = is_short; }
+
+  /// How many input samples may have to follow a place before the output for that place can be written.
+  std::size_t lookahead() const { return is_short_ ? 2 : taps_ / 2; }
 
   /// Of the next output, in input samples after the next one to be read.
   double position() const { return position_; }
@@ -42,14 +46,17 @@ class Resampler {
   void run(History& history, const float* in, float* out);
 
  private:
+  std::size_t taps_in_use() const;
   void set_coefficients(std::size_t output, double fraction);
 
   bool has_equal_rates_ = false;
+  bool is_short_ = false;
   std::size_t taps_ = 0;
-  std::vector<float> table_;                    ///< a row of taps for each phase
-  std::vector<float> coefficients_;             ///< a row for each output of this pass
-  std::vector<float> window_;                   ///< one channel's history, and then its input
-  std::array<std::size_t, kMostOut> starts_{};  ///< of each output's taps, in the window
+  std::vector<float> table_;         ///< a row of taps for each phase
+  std::vector<float> coefficients_;  ///< a row for each output of this pass
+  std::vector<float> window_;        ///< one channel's history, and then its input
+  std::array<std::size_t, kMostOut>
+      starts_{};  ///< of each output's taps in the window, or of the sample that it copies
   Pass pass_;
   bool is_copy_ = false;
   double position_ = 0;

@@ -267,7 +267,7 @@ void SoundCard::report_delays() {
 void SoundCard::report() {
   report_delays();
   spdlog::debug("show time runs {:.1f} ppm faster than the sound card", bridge_.drift_ppm());
-  if (const bool exact = bridge_.is_bit_exact(); std::exchange(exact_told_, exact) != exact) {
+  if (const bool exact = bridge_.word_clock() == CardClock::proved; std::exchange(exact_told_, exact) != exact) {
     exact ? spdlog::info("the sound card keeps to show time, so its samples pass unchanged")
           : spdlog::warn("the sound card has left show time, and is resampled; check its word clock");
   }

@@ -151,7 +151,7 @@ TEST(ACardThatLosesLessThanAPeriod, IsBackInStepWithinHalfASecond) {
   }
 }
 
-TEST(ACardThatLosesLessThanAPeriod, SaysThatItMayBeOutOfStepUntilItHasJumped) {
+TEST(ACardThatLosesLessThanAPeriod, SaysThatItMayBeOutOfStepUntilItHasCheckedItsJump) {
   Card card(48'000, 20);
   card.run(3s);
   EXPECT_FALSE(card.bridge.may_be_out_of_step());
@@ -161,6 +161,8 @@ TEST(ACardThatLosesLessThanAPeriod, SaysThatItMayBeOutOfStepUntilItHasJumped) {
     ASSERT_TRUE(card.bridge.may_be_out_of_step()) << period;
     card.run(1ms);
   }
+  EXPECT_TRUE(card.bridge.may_be_out_of_step());
+  card.run(400ms);
   EXPECT_EQ(card.bridge.jumps(), 1);
   EXPECT_FALSE(card.bridge.may_be_out_of_step());
 }
@@ -217,7 +219,7 @@ TEST(ACardOnWordClock, GetsBackEveryBitOneLatencyLaterAndIsResampledWithoutAClic
   card.bridge.expect_word_clock();
   card.run(200ms);
   EXPECT_LT(card.worst_click(card.run(15s)), 1e-4);
-  ASSERT_TRUE(card.bridge.is_bit_exact());
+  ASSERT_EQ(card.bridge.word_clock(), CardClock::proved);
   std::size_t frame = card.frames - kLatency;
   for (const float heard : card.run(5s)) {
     const auto played = static_cast<float>(0.5 * std::sin(card.turn() * static_cast<double>(frame++)));
@@ -226,8 +228,34 @@ TEST(ACardOnWordClock, GetsBackEveryBitOneLatencyLaterAndIsResampledWithoutAClic
 
   card.slew_ppm = 20;
   EXPECT_LT(card.worst_click(card.run(5s)), 1e-4);
-  EXPECT_FALSE(card.bridge.is_bit_exact());
+  EXPECT_EQ(card.bridge.word_clock(), CardClock::lost);
   EXPECT_EQ(card.bridge.jumps(), 0);
+}
+
+TEST(ACardOnWordClock, SaysThatItTakesMoreOfTheLatencyOnceItIsResampled) {
+  Card card(48'000, 0);
+  card.bridge.expect_word_clock();
+  card.run(1s);
+  const Duration lead = card.bridge.output_lead(0);
+  const Duration wait = card.bridge.input_wait(0);
+  card.slew_ppm = 50;
+  card.run(2s);
+  EXPECT_EQ(card.bridge.word_clock(), CardClock::lost);
+  EXPECT_NEAR(seconds(card.bridge.output_lead(0) - lead) * 48'000, 22, 0.01);
+  EXPECT_NEAR(seconds(card.bridge.input_wait(0) - wait) * 48'000, 22, 0.01);
+}
+
+TEST(ACardOnWordClock, IsTrustedWhileTheLoopsFindTheRateOfAPoorCrystal) {
+  for (const double ppm : {-100, 100}) {
+    Card card(48'000, ppm);
+    card.slew_ppm = -ppm;
+    card.bridge.expect_word_clock();
+    for (int tenth = 0; tenth < 300; ++tenth) {
+      card.run(100ms);
+      ASSERT_NE(card.bridge.word_clock(), CardClock::lost) << ppm << " ppm, tenth " << tenth;
+    }
+    EXPECT_EQ(card.bridge.word_clock(), CardClock::proved);
+  }
 }
 
 TEST(AnInputThatWasAwayForMinutes, DoesNotOfferItsOldSoundAsNew) {

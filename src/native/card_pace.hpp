@@ -1,0 +1,85 @@
+// Decides how many samples of show time each of a sound card's periods covers, and when the card must jump.
+#pragma once
+
+#include <cstdint>
+
+#include "media/sample_time.hpp"
+#include "native/drift_loop.hpp"
+#include "native/slip_watch.hpp"
+
+namespace corvane::native {
+
+/// Whether a card keeps to show time by itself.
+enum class CardClock : std::uint8_t {
+  none,     ///< it is not said to
+  trusted,  ///< it is said to, and has not been seen to drift
+  proved,   ///< it has also kept step for two seconds
+  lost,     ///< it has drifted, and has not kept step since
+};
+
+/// A free card follows two loops. One on word clock has exactly a sample for each frame. Either makes up a small slip
+/// by sliding, which is not heard. For the card's thread, and safe in real time.
+class CardPace {
+ public:
+  /// A period, which began at `now` by the machine's crystal. Show time is `ahead` of that.
+  struct Period {
+    TrueTime now;
+    Duration ahead{};
+    std::size_t frames = 0;
+    double rate = 0;  ///< of the card
+
+    double span() const { return static_cast<double>(frames) / rate; }
+  };
+
+  /// A card that is a period and this much out of step jumps.
+  static constexpr Duration kMostLag = 1ms;
+
+  /// For a card that is new, or has come back. It jumps with its next period.
+  void reset(bool is_on_word_clock);
+  void demand_jump() { must_jump_ = true; }
+  void note_xrun() { slips_.begin(false); }
+
+  /// Moves position() to the period's start, if the card must jump there. True if it has.
+  bool place(const Period& period);
+
+  /// Moves position() on to the end of that period.
+  void advance(const Period& period);
+
+  media::SampleTime position() const { return position_; }
+  double fraction() const { return fraction_; }  ///< of a sample, after position()
+
+  /// When the next period should begin. One that is noticed late does not put it off.
+  TrueTime next_period() const { return next_period_; }
+
+  bool is_in_step() const { return !slips_.is_watching() && std::abs(to_slide_) < 1; }
+  bool is_sliding() const { return to_slide_ != 0; }
+  CardClock word_clock() const { return word_clock_; }
+  bool is_locked() const { return word_clock_ == CardClock::trusted || word_clock_ == CardClock::proved; }
+
+  /// How much faster show time runs than the card.
+  double drift_ppm() const { return loop_.drift_ppm() + offset_.rate_ppm(); }
+
+ private:
+  double lag(const Period& period) const;
+  void jump(TrueTime to, Duration ahead);
+  void slide(double lag);
+  void watch_word_clock(const Period& period, double late, double gain);
+
+  DriftLoop loop_;
+  OffsetLoop offset_;
+  SlipWatch slips_;
+  bool must_jump_ = true;
+  media::SampleTime position_;
+  double fraction_ = 0;
+  double to_slide_ = 0;  ///< in samples
+  TrueTime next_period_;
+
+  // Of a card that is said to be on word clock.
+  CardClock word_clock_ = CardClock::none;
+  double behind_loops_ = 0;  ///< in samples, while it is locked
+  EarliestLag earliest_;     ///< behind show time
+  double gained_ = 0;        ///< samples, by the loops
+  double steady_for_ = 0;    ///< seconds, in which that has stayed small
+};
+
+}  // namespace corvane::native
