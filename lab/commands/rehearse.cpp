@@ -41,7 +41,7 @@ Result<worlds::RunOutcome> play(const Arguments& arguments, show::Show show, sho
     worlds::allow_for_moved_nodes(show, scenario, options.disks, options.kept_store(), options.keys);
   for (const auto& [node, post] : settings.controllers) print_log("Watch it at {}\n", post.api);
   options = worlds::with_keys_for(scenario, options);
-  if (arguments.installed) return installed::run_installed(show, scenario, options, settings);
+  if (arguments.installed) return installed::run_installed(show, arguments.show, scenario, options, settings);
   if (!arguments.native) return worlds::run_rig(show, scenario, options, settings);
   options.stamps = physics::Stamps::kernel;
   return netns::run_native(show, scenario, options, arguments.bridges, settings);

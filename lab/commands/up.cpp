@@ -79,7 +79,7 @@ Result<worlds::RunOutcome> run(const Arguments& arguments, show::Show show, show
     if (!progress.waiting && !std::exchange(announced, true)) announce(arguments, show, settings);
     return line.update(progress);
   };
-  if (arguments.installed) return installed::run_installed(show, scenario, options, settings);
+  if (arguments.installed) return installed::run_installed(show, arguments.show, scenario, options, settings);
   return worlds::run_rig(show, scenario, options, settings);
 }
 

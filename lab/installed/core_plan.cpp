@@ -12,6 +12,12 @@ constexpr std::size_t kFewestCoresToDivide = 8;
 constexpr std::size_t kCoresForEachOfTheLaunchers = 16;
 constexpr std::size_t kCoresForEachOfANetworks = 8;
 
+/// A controller has no deadline, and a big scene keeps it busy for longer than a device beside it could wait.
+os::Priority priority_of(show::Role role) {
+  if (role == show::Role::controller) return os::Priority::conductor;
+  return role == show::Role::network_switch ? os::Priority::network_switch : os::Priority::host;
+}
+
 /// The heaviest process first, each on the core that has least so far.
 void place_network(const show::Show& show, std::vector<SwitchGroup> groups, std::span<const os::Core> cores,
                    CorePlan& plan) {
@@ -50,6 +56,14 @@ void divide_cores(const show::Show& show, std::span<const SwitchGroup> groups, s
 
 }  // namespace
 
+CorePlan::Place CorePlan::place_to_boot(const show::Show& show, NodeId node) const {
+  constexpr os::Priority kLowestRealTime{1};
+  const Place& place = places[node];
+  if (show.nodes[node].role == show::Role::network_switch) return place;
+  const bool gives_way = show.nodes[node].role == show::Role::device && place.priority != os::Priority::ordinary;
+  return {booting, gives_way ? kLowestRealTime : place.priority};
+}
+
 CorePlan share_all_cores(const show::Show& show, std::span<const os::Core> cores) {
   const std::vector<os::Core> all(cores.begin(), cores.end());
   return {std::vector(show.nodes.size(), CorePlan::Place{all}), all, all};
@@ -61,12 +75,7 @@ CorePlan plan_cores(const show::Show& show, std::span<const SwitchGroup> groups,
   // A smaller plant leaves most cores idle, and does best where the scheduler may choose any of them.
   if (show.nodes.size() > kFewNodes && cores.size() >= kFewestCoresToDivide) divide_cores(show, groups, cores, plan);
   if (!may_run_in_real_time || show::census_of(show).busy_cores() > static_cast<double>(cores.size())) return plan;
-  for (NodeId node = 0; node < show.nodes.size(); ++node) {
-    // A controller has no deadline, and a big scene keeps it busy for longer than a device beside it could wait.
-    const show::Role role = show.nodes[node].role;
-    if (role == show::Role::controller) continue;
-    plan.places[node].priority = role == show::Role::network_switch ? os::Priority::network_switch : os::Priority::host;
-  }
+  for (NodeId node = 0; node < show.nodes.size(); ++node) plan.places[node].priority = priority_of(show.nodes[node].role);
   return plan;
 }
 

@@ -21,6 +21,9 @@ struct CorePlan {
     os::Priority priority = os::Priority::ordinary;
   };
 
+  /// A device boots below all that have booted, since on a box of its own it would hold up no other node either.
+  Place place_to_boot(const show::Show& show, NodeId node) const;
+
   std::vector<Place> places;       ///< by NodeId, for a node that has booted
   std::vector<os::Core> booting;   ///< for hosts until then, and for their threads that have no deadline
   std::vector<os::Core> launcher;  ///< no host boots there, if the machine has cores to spare

@@ -6,7 +6,6 @@
 #include "rig/plant_requests.hpp"
 #include "rig/stall_watch.hpp"
 #include "rig/usage.hpp"
-#include "show/latency.hpp"
 
 namespace corvane::installed {
 namespace {
@@ -110,15 +109,6 @@ class Launcher {
 };
 
 }  // namespace
-
-void describe_for_racks(show::Show& show) {
-  show.any_address = true;
-  show.rehearsal_latency.reset();
-  for (show::Node& node : show.nodes) node.own_latency.value = show::own_latency_of(show, node);
-  for (show::Stream& stream : show.streams) {
-    if (!stream.wav.empty()) stream.wav = std::filesystem::absolute(stream.wav);
-  }
-}
 
 Result<worlds::RunOutcome> play(NativePlant& plant, worlds::Recorder* recorder) {
   const std::vector<os::Core> cores = os::allowed_cores();

@@ -6,9 +6,6 @@
 
 namespace corvane::installed {
 
-/// Rewrites `show` as a crew would write it for installed nodes, which know of no rehearsal.
-void describe_for_racks(show::Show& show);
-
 /// Runs a prepared plant until its scenario ends or on_progress says so. Without a `recorder` no evidence is kept.
 Result<worlds::RunOutcome> play(NativePlant& plant, worlds::Recorder* recorder);
 

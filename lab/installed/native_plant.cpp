@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/log.hpp"
+#include "installed/show_text.hpp"
 #include "native/software_clock.hpp"
 #include "os/file_disk.hpp"
 #include "os/key_file.hpp"
@@ -85,7 +86,9 @@ Result<> NativePlant::write_show_files() const {
   const std::vector<show::Inventory::File>& files = parts_.scenario.inventory.files;
   for (std::size_t position = 0; position < std::max<std::size_t>(1, files.size()); ++position) {
     std::ofstream file(show_file(position));
-    file << show::to_toml(files.empty() ? parts_.show : files[position].show);
+    // Later files are exported, since their ids depend on the files before them.
+    const show::Show& show = files.empty() ? parts_.show : files[position].show;
+    file << (position == 0 ? text_for_racks(show, parts_.source, show_file(0)) : show::to_toml(show));
     if (!file.flush()) return fail("cannot write {}", show_file(position).string());
   }
   return {};
@@ -203,12 +206,10 @@ Result<> NativePlant::start(NodeId id, const std::vector<std::string>& words, st
                                                {.output = log.number(), .network = network});
   if (!child) return tl::unexpected(child.error());
 
-  // A host takes its place once it has booted. On a box of its own, its boot would hold up no other node either.
-  const CorePlan::Place& place = parts_.cores.places[id];
-  const bool is_switch = parts_.show.nodes[id].role == Role::network_switch;
-  os::keep_to(is_switch ? place.cores : parts_.cores.booting, child->id());
-  const bool is_raised = is_switch && place.priority != os::Priority::ordinary;
-  channel(id).header().real_time = is_raised && os::set_priority(place.priority, child->id());
+  const CorePlan::Place place = parts_.cores.place_to_boot(parts_.show, id);
+  os::keep_to(place.cores, child->id());
+  channel(id).header().real_time =
+      place.priority != os::Priority::ordinary && os::set_priority(place.priority, child->id());
   nodes_[id].child.emplace(std::move(*child));
   if (power_up_of(id).life > 0) return {};
   ++first_processes_;

@@ -22,6 +22,7 @@ class NativePlant : public worlds::Plant, public rig::RunningPlant {
     const worlds::RunOptions& options;
     const rig::Settings& crew;  ///< has the controllers, and the crew's way to them
     const CorePlan& cores;
+    std::filesystem::path source{};  ///< the file that `show` was read from. Without it the racks get an export
   };
 
   /// Writes the show files and the key files. No node has power yet. The run begins at once, unless `clock` says when.

@@ -1,14 +1,15 @@
 #include "installed/run_installed.hpp"
 
 #include "installed/launcher.hpp"
+#include "installed/show_text.hpp"
 #include "installed/switch_groups.hpp"
 #include "installed/switched_plant.hpp"
 #include "physics/sources.hpp"
 
 namespace corvane::installed {
 
-Result<worlds::RunOutcome> run_installed(show::Show show, show::Scenario scenario, const worlds::RunOptions& options,
-                                         const rig::Settings& crew) {
+Result<worlds::RunOutcome> run_installed(show::Show show, const std::filesystem::path& source, show::Scenario scenario,
+                                         const worlds::RunOptions& options, const rig::Settings& crew) {
   const TrueTime began = native::machine_now();
   os::raise_descriptor_limit();
   describe_for_racks(show);
@@ -24,7 +25,7 @@ Result<worlds::RunOutcome> run_installed(show::Show show, show::Scenario scenari
   const std::vector<SwitchGroup> groups =
       group_switches(show, crew.rehearsal ? switches_stopped_by(show, scenario, options.seed) : all_switches(show));
   const CorePlan cores = plan_cores(show, groups, os::allowed_cores(), os::may_run_in_real_time());
-  SwitchedPlant plant({show, scenario, options, crew, cores}, groups);
+  SwitchedPlant plant({show, scenario, options, crew, cores, source}, groups);
   Result<worlds::RunOutcome> measured = plant.prepare().and_then([&] { return play(plant, recorder->get()); });
   if (!measured || !*recorder) return measured;
   measured->wall = native::machine_now() - began;

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "installed/launcher.hpp"
+#include "installed/show_text.hpp"
 #include "netns/bridged_plant.hpp"
 
 namespace corvane::netns {
