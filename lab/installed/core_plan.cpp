@@ -51,13 +51,15 @@ void divide_cores(const show::Show& show, std::span<const SwitchGroup> groups, s
   plan.booting.assign(cores.begin(), cores.end());
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
     if (show.nodes[node].role != show::Role::network_switch) plan.places[node].cores = plan.booting;
+    // Every route waits for a controller, which must not starve where the devices leave no time over.
+    if (show.nodes[node].role == show::Role::controller)
+      std::ranges::copy(plan.launcher, std::back_inserter(plan.places[node].cores));
   }
 }
 
 }  // namespace
 
 CorePlan::Place CorePlan::place_to_boot(const show::Show& show, NodeId node) const {
-  constexpr os::Priority kLowestRealTime{1};
   const Place& place = places[node];
   if (show.nodes[node].role == show::Role::network_switch) return place;
   const bool gives_way = show.nodes[node].role == show::Role::device && place.priority != os::Priority::ordinary;
@@ -75,7 +77,8 @@ CorePlan plan_cores(const show::Show& show, std::span<const SwitchGroup> groups,
   // A smaller plant leaves most cores idle, and does best where the scheduler may choose any of them.
   if (show.nodes.size() > kFewNodes && cores.size() >= kFewestCoresToDivide) divide_cores(show, groups, cores, plan);
   if (!may_run_in_real_time || show::census_of(show).busy_cores() > static_cast<double>(cores.size())) return plan;
-  for (NodeId node = 0; node < show.nodes.size(); ++node) plan.places[node].priority = priority_of(show.nodes[node].role);
+  for (NodeId node = 0; node < show.nodes.size(); ++node)
+    plan.places[node].priority = priority_of(show.nodes[node].role);
   return plan;
 }
 

@@ -12,6 +12,8 @@ namespace corvane::installed {
 /// A plant with more than this needs care to fit one machine. See journal/native-at-size.md.
 inline constexpr std::size_t kFewNodes = 100;
 
+inline constexpr os::Priority kLowestRealTime{1};
+
 /// The switches that one process runs: a connected part of one network's tree, with its root first.
 using SwitchGroup = std::vector<NodeId>;
 

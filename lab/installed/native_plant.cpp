@@ -60,6 +60,7 @@ Result<> NativePlant::prepare(std::optional<RunClock> clock) {
     header.power_up.file = parts_.scenario.inventory.first_file_with(id, show);
     ids_.push_back(id);
     nodes_.push_back({std::move(*channel)});
+    if (needs_process(id)) make_blank_files(id);
     if (const Result<> keyed = give_keys(id); !keyed) return keyed;
   }
 
@@ -80,9 +81,24 @@ std::filesystem::path NativePlant::file_of(NodeId node, std::string_view extensi
   return parts_.options.disks / fmt::format("{}.{}", parts_.show.nodes[node].name, extension);
 }
 
+std::filesystem::path NativePlant::log_of(NodeId node) const {
+  const worlds::RunOptions& options = parts_.options;
+  return (options.out.empty() ? options.disks : options.out) / "logs" / (parts_.show.nodes[node].name + ".log");
+}
+
+// Files in one folder are created one at a time, so hundreds of nodes that made theirs as they booted would wait for
+// one another, which racks with disks of their own do not.
+void NativePlant::make_blank_files(NodeId node) const {
+  std::ofstream(log_of(node), std::ios::app).close();
+  if (parts_.show.nodes[node].role == Role::controller) return;
+  for (const char* extension : {"disk", "disk.links", "disk.keys"})
+    const Descriptor blank(open(file_of(node, extension).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+}
+
 Result<> NativePlant::write_show_files() const {
   std::error_code shown_below;
   std::filesystem::create_directories(parts_.options.disks, shown_below);
+  std::filesystem::create_directories(log_of(0).parent_path(), shown_below);
   const std::vector<show::Inventory::File>& files = parts_.scenario.inventory.files;
   for (std::size_t position = 0; position < std::max<std::size_t>(1, files.size()); ++position) {
     std::ofstream file(show_file(position));
@@ -194,19 +210,15 @@ Result<> NativePlant::prepare_disk(NodeId node, const assembly::DiskFate& fate) 
 
 Result<> NativePlant::start(NodeId id, const std::vector<std::string>& words, std::vector<int> inherited,
                             const char* program, int network) {
-  const worlds::RunOptions& options = parts_.options;
-  const std::filesystem::path folder = (options.out.empty() ? options.disks : options.out) / "logs";
-  const std::filesystem::path path = folder / (parts_.show.nodes[id].name + ".log");
-  std::error_code shown_below;
-  std::filesystem::create_directories(folder, shown_below);
+  const std::filesystem::path path = log_of(id);
+  const CorePlan::Place place = parts_.cores.place_to_boot(parts_.show, id);
   const Descriptor log(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
   if (!log) return refused("write " + path.string());
   if (!program) inherited.push_back(shared_->descriptor());
-  Result<rig::Child> child = rig::Child::start(words, inherited, rig::Child::Layout::random, program,
-                                               {.output = log.number(), .network = network});
+  Result<rig::Child> child = rig::Child::start(
+      words, inherited, rig::Child::Layout::random, program,
+      {.output = log.number(), .network = network, .priority = std::min(place.priority, kLowestRealTime)});
   if (!child) return tl::unexpected(child.error());
-
-  const CorePlan::Place place = parts_.cores.place_to_boot(parts_.show, id);
   os::keep_to(place.cores, child->id());
   channel(id).header().real_time =
       place.priority != os::Priority::ordinary && os::set_priority(place.priority, child->id());

@@ -26,6 +26,7 @@ namespace {
   if (to.output >= 0) dup2(dup2(to.output, STDOUT_FILENO), STDERR_FILENO);
   if (to.network >= 0 && setns(to.network, CLONE_NEWNET) != 0) _exit(126);
   if (to.folder >= 0 && fchdir(to.folder) != 0) _exit(126);
+  if (to.priority != os::Priority::ordinary) os::set_priority(to.priority);
   if (layout == Child::Layout::same) personality(ADDR_NO_RANDOMIZE);
 
   // A terminal sends Ctrl-C to every process of the plant, and the launcher must end them in good order.

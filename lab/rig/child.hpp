@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/result.hpp"
+#include "os/scheduling.hpp"
 
 namespace corvane::rig {
 
@@ -18,6 +19,9 @@ struct Redirections {
   int output = -1;   ///< for errors too
   int network = -1;  ///< a network namespace
   int folder = -1;   ///< to work in
+
+  /// The parent waits until the program has been loaded, which for an ordinary child is slow on a busy machine.
+  os::Priority priority = os::Priority::ordinary;
 };
 
 class Child {
