@@ -33,6 +33,7 @@ target_sources(api_test PRIVATE control/model.cpp)
 target_sources(patch_files_test PRIVATE control/model.cpp)
 target_sources(nodes_test PRIVATE media/allocations.cpp)
 target_sources(control_test PRIVATE media/allocations.cpp)
+target_sources(switching_test PRIVATE media/allocations.cpp)
 
 # Whole plants in the simulator, judged by the checker.
 add_suite(plant alarms api checker sim)

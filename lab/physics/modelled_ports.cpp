@@ -5,8 +5,6 @@
 namespace corvane::physics {
 namespace {
 
-constexpr std::int64_t kStampTickNs = 8;
-
 std::vector<Cable> cables_of(const Backplane& backplane, NodeId node, std::span<const PortId> tapped) {
   const std::size_t ports = backplane.show.nodes[node].ports.size();
   std::vector<Cable> cables;
@@ -28,9 +26,7 @@ ModelledPorts::ModelledPorts(const Backplane& backplane, NodeId node, std::span<
           backplane.frames, *this),
       stamp_noise_(stamp_noise),
       kernel_noise_(stamp_noise),
-      written_(cables_.size()) {
-  bad_stamps_.reserve(4);
-}
+      written_(cables_.size()) {}
 
 // The stamps of media are spared the noise.
 LocalTime ModelledPorts::stamp_media(PortId port, Bytes outline, TrueTime arrives) {
@@ -39,14 +35,9 @@ LocalTime ModelledPorts::stamp_media(PortId port, Bytes outline, TrueTime arrive
 }
 
 LocalTime ModelledPorts::stamp_arrival(TrueTime at) {
-  const auto up_to = [this](Duration most) { return Duration{stamp_noise_.below(2 * most.count() + 1)} - most; };
-  LocalTime reading = oscillator_.read(at);
-  for (const auto& [id, bad] : bad_stamps_) {
-    if (stamp_noise_.chance(bad.share)) reading += up_to(bad.most);
-  }
-  if (backplane_.stamps != Stamps::phy) return reading;
-  const std::int64_t noisy = (reading + up_to(backplane_.show.stamp_noise)).ns;
-  return {noisy - noisy % kStampTickNs};
+  const LocalTime reading = oscillator_.read(at);
+  return backplane_.stamps == Stamps::phy ? stamp_noise_.by_phy(reading, backplane_.show.stamp_noise)
+                                          : stamp_noise_.with_faults(reading);
 }
 
 LocalTime ModelledPorts::stamp_departure(TrueTime at) {
@@ -61,7 +52,7 @@ void ModelledPorts::begin_fault(const BeginLinkFault& order, Random random) {
 
 void ModelledPorts::end_fault(evidence::FaultId id) {
   for (Cable& cable : cables_) cable.end_fault(id);
-  std::erase_if(bad_stamps_, [id](const BeginBadStamps& order) { return order.id == id; });
+  stamp_noise_.end_fault(id);
 }
 
 void ModelledPorts::write_counters(bool must_write) {

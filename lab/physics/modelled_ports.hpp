@@ -9,6 +9,7 @@
 #include "physics/cable.hpp"
 #include "physics/kernel_noise.hpp"
 #include "physics/oscillator.hpp"
+#include "physics/stamp_noise.hpp"
 #include "recording/discard_counter.hpp"
 
 namespace corvane::physics {
@@ -25,7 +26,7 @@ class ModelledPorts final : public recording::DiscardCounter, private fabric::St
   void witness_arrivals() { arrivals_.emplace(backplane_); }
 
   void begin_fault(const BeginLinkFault& order, Random random);
-  void begin_bad_stamps(const BeginBadStamps& order) { bad_stamps_.push_back(order); }
+  void begin_bad_stamps(const BeginBadStamps& order) { stamp_noise_.begin_fault(order); }
   void end_fault(evidence::FaultId id);
 
   void count_discard(PortId port, platform::Discard why) override { bank_.count_discard(port, why); }
@@ -43,9 +44,8 @@ class ModelledPorts final : public recording::DiscardCounter, private fabric::St
   std::optional<Arrivals> arrivals_;
   std::vector<Cable> cables_;
   fabric::PortBank bank_;
-  Random stamp_noise_;
+  StampNoise stamp_noise_;
   KernelNoise kernel_noise_;
-  std::vector<BeginBadStamps> bad_stamps_;
   std::vector<std::uint64_t> written_;  ///< a digest of each port's counters when they last went into the evidence
 };
 

@@ -32,6 +32,8 @@ corvane network-test --red eth0 --blue eth1 --respond   on one machine, at the f
 corvane network-test --red eth0 --blue eth1             on another
 corvane network-test --red eth0 --blue eth1 --show shows/venue.toml --load 300   priority too; never in a show
 corvane run desk gig.toml eth0 eth1 --card hw:0   red is eth0, and blue is eth1
+corvane switch --network red --show gig.toml --sockets jacks --key keys   all of red, for nodes on this machine
+corvane switch stage-red --show shows/club.toml --sockets jacks --key stage-red.key --interface stage-array.red=eth1
 corvane up shows/club.toml
 corvane up shows/club.toml --disks club --out out/friday        keep the patch, and get a report at the end
 corvane up shows/club.toml --api 0.0.0.0:8480 --tokens tokens --tls-cert machine.crt --tls-key machine.key

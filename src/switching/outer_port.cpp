@@ -22,53 +22,41 @@ constexpr std::size_t kUsualBurst = 64;
 }  // namespace
 
 OuterPort::OuterPort(ports::Port& port, PortId id, const fabric::PortSpec& spec, fabric::PortBank& bank,
-                     fabric::FramePool& frames, fabric::Line* input_line, TrueTime now)
+                     fabric::FramePool& frames, std::unique_ptr<HostQueue> host_queue, TrueTime now)
     : port_(port),
       bank_(bank),
       frames_(frames),
-      input_line_(input_line),
+      host_queue_(std::move(host_queue)),
       id_(id),
       is_on_real_line_(port.stamps_departures()),
       picoseconds_per_byte_(8'000'000'000'000 / spec.bits_per_second),
-      least_charge_(std::max(line_time(kShortestCharged), input_line != nullptr ? kLeastChargeForAHost : 1ns)),
+      least_charge_(std::max(line_time(kShortestCharged), host_queue_ ? kLeastChargeForAHost : 1ns)),
       most_charge_(std::max(line_time(wire::kMaxFrameSize), least_charge_)),
-      longest_burst_(most_charge_ * (spec.buffer_bytes / wire::stored_size(wire::kMaxFrameSize))),
+      longest_burst_(std::max(line_time(spec.buffer_bytes / 2), 2 * most_charge_)),
       now_(now) {
   held_.reserve(kUsualBurst);
-  if (input_line == nullptr) return;
-  input_queue_.emplace(id, spec, *input_line, frames, no_stamps_);
-  input_queue_->set_carrier(true);
-  input_queue_->reserve(kUsualBurst);
 }
 
 // What a port may not send yet stays in its ring, so a host that sends faster than its line loses only its own frames.
 void OuterPort::receive(TrueTime now, Intake& intake) {
   last_turn_ = std::exchange(now_, now);
   intake_ = &intake;
-  charged_until_ = std::max(charged_until_, now - kLongestCredit);
+  charged_until_ = std::max({charged_until_, now - kLongestCredit, host_queue_ ? last_turn_ : TrueTime{}});
   const Duration credit = now + longest_burst_ - charged_until_;
   const std::int64_t most = credit >= kMostInATurn * most_charge_ ? kMostInATurn : credit / most_charge_;
   intake.has_left_some |= most <= 0 || port_.receive(now, static_cast<std::size_t>(most), *this);
-  if (input_queue_ && std::min({input_due_, input_line_->next_junk(), input_line_->next_release()}) <= now)
-    input_due_ = input_queue_->transmit(now);
+  if (host_queue_ && host_queue_->next_transmission() <= now) host_queue_->transmit(now);
 }
 
 void OuterPort::arrived(Bytes bytes, TrueTime at) {
   fabric::Frame frame = frames_.copy(bytes);
   intake_->has_media |= frame.is_media();
   // A frame that was not in the ring at the last turn had not been sent by then, whatever its host says.
-  const TrueTime ready = input_queue_ ? std::max(at, last_turn_) : at;
+  const TrueTime ready = host_queue_ ? std::max(at, last_turn_) : at;
   charged_until_ = std::max(charged_until_, ready) + std::max(line_time(bytes.size()), least_charge_);
-  if (!input_queue_) {
-    if (frame.is_media()) intake_->lateness = std::max(intake_->lateness, now_ - at);
-    bank_.inbox(id_).receive(std::move(frame), at);
-  } else if (frame.traffic() == wire::Traffic::timing) {
-    // The host has taken `at` for its stamp, which a PHY makes after the queue.
-    input_line_->send(std::move(frame), at, 0);
-  } else {
-    input_queue_->offer(std::move(frame), ready, 0);
-    input_due_ = std::min(input_due_, ready);
-  }
+  if (host_queue_) return host_queue_->offer(std::move(frame), at, ready);
+  if (frame.is_media()) intake_->lateness = std::max(intake_->lateness, now_ - at);
+  bank_.inbox(id_).receive(std::move(frame), at);
 }
 
 void OuterPort::send(fabric::Frame&& frame, TrueTime arrives, std::uint32_t tag) {
@@ -82,14 +70,8 @@ TrueTime OuterPort::flush() {
     const Held held = held_.pop();
     port_.send(held.frame.bytes(), held.first_bit, held.tag);
   }
-  const TrueTime next = std::min({port_.flush(now_), held_.next(), input_due_});
-  return input_line_ != nullptr ? std::min(next, input_line_->next_release()) : next;
-}
-
-std::uint64_t OuterPort::overflowed() const {
-  evidence::PortCounters counters;
-  if (input_queue_) input_queue_->count_into(counters);
-  return counters.overflowed;
+  return std::min(
+      {port_.flush(now_), held_.next(), host_queue_ ? host_queue_->next_transmission() : TrueTime::never()});
 }
 
 }  // namespace corvane::switching

@@ -1,10 +1,11 @@
 // Joins a ports::Port to its switch: bounds what comes in, and hands nothing over before it has arrived.
 #pragma once
 
-#include <optional>
+#include <memory>
 
 #include "fabric/port_bank.hpp"
 #include "ports/port.hpp"
+#include "switching/host_queue.hpp"
 
 namespace corvane::switching {
 
@@ -17,9 +18,9 @@ class OuterPort final : private ports::Port::Receiver {
     Duration lateness{};  ///< of the oldest frame of media from another switch
   };
 
-  /// With an `input_line`, the far end's frames wait in a queue before that line. The references outlive the port.
+  /// A host on a memory link has a `host_queue`, whose line leads to the bank. The references outlive the port.
   OuterPort(ports::Port& port, PortId id, const fabric::PortSpec& spec, fabric::PortBank& bank,
-            fabric::FramePool& frames, fabric::Line* input_line, TrueTime now);
+            fabric::FramePool& frames, std::unique_ptr<HostQueue> host_queue, TrueTime now);
 
   /// Takes what the far end has sent by `now` towards the bank's inbox.
   void receive(TrueTime now, Intake& intake);
@@ -30,8 +31,8 @@ class OuterPort final : private ports::Port::Receiver {
   /// Ends the turn, and returns when the port next needs one.
   TrueTime flush();
 
-  /// Frames that the far end's own queue has refused.
-  std::uint64_t overflowed() const;
+  /// See HostQueue::dropped().
+  std::uint64_t refused() const { return host_queue_ ? host_queue_->dropped() : 0; }
 
  private:
   struct Held {
@@ -48,7 +49,7 @@ class OuterPort final : private ports::Port::Receiver {
   ports::Port& port_;
   fabric::PortBank& bank_;
   fabric::FramePool& frames_;
-  fabric::Line* input_line_;
+  std::unique_ptr<HostQueue> host_queue_;
   PortId id_;
   bool is_on_real_line_;
   std::uint64_t picoseconds_per_byte_;
@@ -58,11 +59,8 @@ class OuterPort final : private ports::Port::Receiver {
   TrueTime charged_until_;  ///< when the line would be free, if each frame took as long as its charge
   TrueTime now_;
   TrueTime last_turn_;
-  TrueTime input_due_ = TrueTime::never();
   Intake* intake_ = nullptr;
   fabric::TimedQueue<Held> held_;
-  fabric::TimedQueue<fabric::DepartureStamp> no_stamps_;
-  std::optional<fabric::Transmitter> input_queue_;
 };
 
 }  // namespace corvane::switching

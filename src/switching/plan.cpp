@@ -39,7 +39,8 @@ OuterLink outer_link(const show::Show& show, const show::Link& link, bool is_upl
   const std::filesystem::path socket = cabling.sockets / name;
   if (is_uplink) return {[=](ports::Poller& poller) { return ports::open_plug_port(poller, socket); }};
   const ports::JackOptions options{address, link.bits_per_second, cabling.users};
-  return {[=](ports::Poller& poller) { return ports::open_jack_port(poller, socket, options); }, is_host};
+  return {[=](ports::Poller& poller) { return ports::open_jack_port(poller, socket, options); }, is_host,
+          lower.role != show::Role::controller};
 }
 
 PortPlan plan_port(const show::Show& show, show::LinkEnd end, const std::vector<NodeId>& held, Cabling& cabling) {

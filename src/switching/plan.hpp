@@ -27,6 +27,7 @@ struct OuterLink {
 
   /// True for a host on a memory link. Nothing has held its frames to the line's rate, so the switch queues them first.
   bool queues_input = false;
+  bool is_paced = true;  ///< see HostLimits
 };
 
 struct PortPlan {

@@ -70,9 +70,8 @@ class SwitchGroup::Member final : public Enclosure {
     bank_->reserve(kReservedOnAPort);
     for (PortId id = 0; id < ends_.size(); ++id) {
       if (!ends_[id].port) continue;
-      const PortPlan& port = plan_.ports[id];
-      fabric::Line* input = std::get<OuterLink>(port.link).queues_input ? &hardware_->input_line(id) : nullptr;
-      ends_[id].outer = &outer_.emplace_back(*ends_[id].port, id, port.spec, *bank_, frames_, input, now);
+      ends_[id].outer =
+          &outer_.emplace_back(*ends_[id].port, id, plan_.ports[id].spec, *bank_, frames_, host_queue(id), now);
     }
     hardware_->seat(std::make_unique<nodes::Switch>(plan_.config, hardware_->platform(), *bank_));
   }
@@ -124,7 +123,7 @@ class SwitchGroup::Member final : public Enclosure {
       if (!ends_[id].port) continue;
       totals.in += counters.frames_in;
       totals.out += counters.frames_out;
-      totals.overflowed += ends_[id].outer->overflowed();
+      totals.refused += ends_[id].outer->refused();
       totals.port_losses += ends_[id].port->losses();
     }
   }
@@ -159,6 +158,13 @@ class SwitchGroup::Member final : public Enclosure {
     bool has_carrier = false;
     TrueTime may_rise_at;
   };
+
+  std::unique_ptr<HostQueue> host_queue(PortId id) {
+    const auto& link = std::get<OuterLink>(plan_.ports[id].link);
+    if (!link.queues_input) return nullptr;
+    const HostLimits limits{link.is_paced, plan_.config.audio_lifetime};
+    return std::make_unique<HostQueue>(id, plan_.ports[id].spec, limits, hardware_->input_line(id), frames_);
+  }
 
   void follow_carrier(PortId id, TrueTime now) {
     End& end = ends_[id];

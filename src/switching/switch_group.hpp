@@ -17,6 +17,7 @@ class SwitchGroup {
     std::uint64_t out = 0;
     std::uint64_t overflowed = 0;
     std::uint64_t went_round = 0;  ///< the queue, since the host had held up this switch or the one before it
+    std::uint64_t refused = 0;     ///< from hosts that sent too fast
     std::uint64_t malformed = 0;
     std::uint64_t port_losses = 0;  ///< see ports::Port::losses()
   };

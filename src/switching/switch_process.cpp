@@ -30,6 +30,7 @@ class TroubleLog {
     };
     warn(totals.overflowed, said_.overflowed, "frames found a buffer full, and were dropped");
     warn(totals.went_round, said_.went_round, "frames went round a queue, because the host held a switch up");
+    warn(totals.refused, said_.refused, "frames were refused, from hosts that sent too fast");
     warn(totals.malformed, said_.malformed, "frames were malformed");
     warn(totals.port_losses, said_.port_losses, "losses in ports, whose far ends read too slowly or sent too fast");
     spdlog::debug("{} frames in and {} out in {} turns, of which the latest began {} µs late", totals.in - said_.in,

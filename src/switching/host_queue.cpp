@@ -1,0 +1,119 @@
+#include "switching/host_queue.hpp"
+
+#include <algorithm>
+
+#include "nodes/timekeeper.hpp"
+#include "wire/classify.hpp"
+#include "wire/stream_group.hpp"
+
+namespace corvane::switching {
+namespace {
+
+/// Half of the shortest packet time that a show may use.
+constexpr Duration kBetweenAudioPackets = 62'500ns;
+constexpr std::size_t kMostStreams = 4096;
+
+/// 250 Mb/s. Control goes ahead of audio, so a burst of it at the line's rate would hold up all that its addressee
+/// plays.
+constexpr Duration kChargeForAByte = 32ns;
+constexpr Duration kLeastCharge = 10us;
+constexpr Duration kBurstToOne = 200us;
+
+/// One report can make a switch change 120 memberships.
+constexpr int kIgmpSurcharge = 8;
+
+/// Each of these may wake every node of the plant.
+constexpr Duration kBetweenFramesToMany = 2ms;
+constexpr Duration kBurstToMany = 4 * kBetweenFramesToMany;
+
+/// Control traffic has long since been sent again by this age.
+constexpr Duration kLongestWait = 500ms;
+
+constexpr std::size_t kUsualBurst = 64;
+
+bool is_igmp(Bytes frame) {
+  constexpr std::size_t kProtocolAt = wire::kEthernetHeaderSize + 9;
+  return frame.size() > kProtocolAt && load_be<std::uint16_t>(&frame[12]) == wire::kEtherTypeIpv4 &&
+         frame[kProtocolAt] == 2;
+}
+
+/// A switch floods 224.0.0.x, whatever it carries.
+bool goes_only_to_members(wire::Endpoint to) { return wire::is_stream(to) && to.address.bits >> 8 != 0xe0'0000; }
+
+}  // namespace
+
+HostQueue::HostQueue(PortId port, const fabric::PortSpec& spec, HostLimits limits, fabric::Line& line,
+                     fabric::FramePool& frames)
+    : line_(line),
+      limits_(limits),
+      to_one_{kBurstToOne},
+      to_many_{kBurstToMany},
+      queue_(port, spec, line, frames, no_stamps_) {
+  queue_.set_carrier(true);
+  queue_.reserve(kUsualBurst);
+  to_one_.waiting.reserve(kUsualBurst);
+  to_many_.waiting.reserve(kUsualBurst);
+}
+
+void HostQueue::offer(fabric::Frame&& frame, TrueTime stamp, TrueTime ready) {
+  const Bytes bytes = frame.bytes();
+  // Whatever else a frame is, only plain UDP is spared the pacers, so no odd header can pass for a stream or for PTP.
+  const std::optional<wire::Datagram> datagram = frame.is_plain_udp() ? wire::peek_udp(bytes) : std::nullopt;
+  if (datagram && goes_only_to_members(datagram->destination)) {
+    if (frame.traffic() <= wire::Traffic::audio && !has_room_for_audio(datagram->destination.address, ready)) {
+      ++refused_;
+      return;
+    }
+    return enqueue(std::move(frame), ready);
+  }
+  // A PHY stamps after the queue, so these pass it by.
+  if (datagram && nodes::Timekeeper::wants(*datagram)) return line_.send(std::move(frame), stamp, 0);
+  if (!limits_.is_paced) return enqueue(std::move(frame), ready);
+
+  const Duration charge = std::max<Duration>(kLeastCharge, kChargeForAByte * bytes.size());
+  if (is_igmp(bytes)) return pace(to_one_, std::move(frame), ready, kIgmpSurcharge * charge);
+  const bool is_to_many = (bytes.front() & 1) != 0;
+  pace(is_to_many ? to_many_ : to_one_, std::move(frame), ready, is_to_many ? kBetweenFramesToMany : charge);
+}
+
+bool HostQueue::has_room_for_audio(wire::Ipv4 group, TrueTime ready) {
+  if (audio_charged_until_.size() >= kMostStreams) audio_charged_until_.clear();
+  TrueTime& charged_until = audio_charged_until_[group.bits];
+  if (charged_until > ready + limits_.latency) return false;
+  charged_until = std::max(charged_until, ready) + kBetweenAudioPackets;
+  return true;
+}
+
+void HostQueue::pace(Pacer& pacer, fabric::Frame&& frame, TrueTime ready, Duration charge) {
+  const TrueTime start = std::max(ready, pacer.charged_until - pacer.burst);
+  if (start > ready + kLongestWait) {
+    ++refused_;
+    return;
+  }
+  pacer.charged_until = std::max(pacer.charged_until, ready) + charge;
+  pacer.waiting.push({start, std::move(frame)});
+  due_ = std::min(due_, start);
+}
+
+void HostQueue::enqueue(fabric::Frame&& frame, TrueTime ready) {
+  queue_.offer(std::move(frame), ready, 0);
+  due_ = std::min(due_, ready);
+}
+
+void HostQueue::transmit(TrueTime now) {
+  for (Pacer* pacer : {&to_one_, &to_many_}) {
+    while (pacer->waiting.next() <= now) {
+      Pacer::Waiting first = pacer->waiting.pop();
+      queue_.offer(std::move(first.frame), first.at, 0);
+    }
+  }
+  due_ = std::min({queue_.transmit(now), to_one_.waiting.next(), to_many_.waiting.next()});
+}
+
+std::uint64_t HostQueue::dropped() const {
+  evidence::PortCounters counters;
+  queue_.count_into(counters);
+  return counters.overflowed + refused_;
+}
+
+}  // namespace corvane::switching
