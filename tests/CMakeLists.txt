@@ -59,6 +59,11 @@ target_include_directories(engine_turns PRIVATE .)
 target_link_libraries(engine_turns PRIVATE corvane_nodes)
 set_target_properties(engine_turns PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
+# Floods a switch's jack. blackbox/test_switch.py runs it.
+add_executable(rogue_node probe/rogue_node.cpp)
+target_link_libraries(rogue_node PRIVATE corvane_native)
+set_target_properties(rogue_node PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
 # A card that blackbox/test_jack.py plugs into a running JACK server.
 add_executable(jack_card probe/jack_card.cpp)
 target_link_libraries(jack_card PRIVATE PkgConfig::jack)

@@ -1,17 +1,12 @@
 """The rack's own program, as nodes and as switches, on memory ports: no laboratory, namespace or privilege."""
 
 import contextlib
-import subprocess
-from pathlib import Path
 
 import pytest
-from etcd_cluster import held_port
-from namespaces import LEGS, Program
-from pace import TETHER, at_every_pace
-from product import CORVANE, as_file
-from sound import assert_played, await_more_sound, await_sound, read_sound, write_noise
-
-RACK = Path(CORVANE).parent / "rack" / "corvane"
+from memory_machine import Machine
+from namespaces import LEGS
+from pace import at_every_pace
+from sound import assert_played, await_more_sound, await_sound, read_sound
 
 SHOW = """
 name = "Memory ports"
@@ -28,41 +23,10 @@ route = [{ stream = "music", to = "box" }]
 """
 
 
-class Machine:
-    def __init__(self, folder, pace, cleanup):
-        self.folder, self.pace, self.cleanup, self.programs = folder, pace, cleanup, 0
-        self.show = as_file(pace.show(SHOW), folder / "show.toml")
-        self.noise = write_noise(folder / "music.wav")
-        self.api = f"127.0.0.1:{cleanup.enter_context(held_port()).getsockname()[1]}"
-        self.run("key", "new", folder / "show.key")
-        self.run("key", "box", folder / "show.key", "gm", "amp", "core-red", "core-blue", "--out", folder)
-
-    def command(self, arguments):
-        return [*self.pace.prefix, "env", "-u", "CORVANE_INSECURE", *TETHER, RACK, *map(str, arguments)]
-
-    def run(self, *arguments):
-        done = subprocess.run(self.command(arguments), capture_output=True, text=True, timeout=self.pace.timeout(60))
-        assert done.returncode == 0, done.stdout + done.stderr
-        return done.stdout
-
-    def start(self, *arguments):
-        self.programs += 1
-        program = Program(self.command([*arguments, "--show", self.show]), self.folder / f"{self.programs}.log", self.pace)
-        self.cleanup.callback(lambda: (program.process.kill(), program.process.wait()))
-        return program
-
-    def start_switch(self, leg):
-        return self.start("switch", "--network", leg, "--sockets", self.folder / "jacks", "--key", self.folder)
-
-    def start_node(self, role, name, *options, key=None):
-        jacks = [part for leg in LEGS for part in (f"--{leg}", self.folder / "jacks" / f"{name}.{leg}")]
-        return self.start(role, name, *jacks, "--key", self.folder / f"{key or name}.key", *options)
-
-
 @pytest.fixture
 def machine(tmp_path, pace):
     with contextlib.ExitStack() as cleanup:
-        yield Machine(tmp_path, pace, cleanup)
+        yield Machine(tmp_path, pace, cleanup, SHOW, ["gm", "amp", "core-red", "core-blue"])
 
 
 @at_every_pace
