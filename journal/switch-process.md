@@ -23,7 +23,7 @@ A rehearsal puts the whole `physics::Chassis` behind `switching::Hardware`, so i
 A turn reads every ring, and only then plays the queues, up to the instant at which it began. So a process that is late
 plays each frame as of the frame's own time, and needs none of the rig's lag of 2 ms. Only another process's backlog can
 miss its moment. In one bad-night of the club, on a machine with a load of 70, the process that held all of blue sent no
-frame round a queue. Red was split in four, and they sent 1,207.
+frame round a queue. Red was split in four, and they sent 1,953.
 
 A host's word for a frame's time is not taken for the queues: a frame joins them no earlier than the last turn, when its
 ring was seen without it. Otherwise old times would take a host round every queue. PTP keeps the time that the host
