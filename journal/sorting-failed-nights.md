@@ -56,9 +56,14 @@ Each was traced from its evidence, and each fix has a small test of its own. Eac
 | 710000428 | Checker | A spare filled another node's place, and was held to the latency of its cables | It has the latency of its place. The night is still `late` |
 | 640007209 | Laboratory | Refused applies gave a node another uid than the inventory foresaw. The evidence named hardware that was never installed, and not the box with the node's former name | The evidence names that box |
 | 730000027 | Checker | A forced apply was led by a store that was cut off, refused by the other store, and dropped. No box ever had it | Allowed only if no box ran it, no table took it, and no client had it confirmed |
+| 741000001 | Product | Two leaders that could not hear each other both had one retry. One had read the keepers and lost them again, so it answered without them, and differently | In a store that has gone back, a retry's outcome waits for the keepers, or for the crew's word that they are off |
+| 743000112 | Product | As 741000001, but the leader that answered alone had the first try, and so saw no retry | A request that is open when its store proves old waits for the keepers too |
+| 743000081 | Product | An old store had three patches queued, which another had refused. A rack with an empty disk took them 30 ms before the leader had read the keepers | A new leader holds the edits that it finds in its store until it has read the keepers, for 1.2 s at most, and ends those that were refused |
 
 For 710000658 we also considered letting the rack decide, by whether its cue had fired when the apply came. That is a guess too: the cue may have fallen due between the apply and its delivery.
 Our first fix for 730000027 asked what the boxes had run before their files were read, and so excused every refused forced apply. The planted fault found that.
+Our first fix for 743000081 let a starting rack sound its old patch while its edits were held. The leader now says that more is to come, as it does for scenes.
+743000112 passed after the fix for 741000001, but only because its timing had moved. Its own test still failed.
 
 ## Waiting for a backlog
 

@@ -8,7 +8,7 @@
 A store in doubt already waited for the keepers, but only `superseded` was left there for it to find.
 
 **Fix.** The keepers save the outcome of every request that may have been in another store: a retry at a store that has gone back or has never met them, a request that an old store had open, and any retry that is refused.
-If most of them have been heard and are away again, the outcome is told without them, as before. These receipts count with the refusals, so they push out no apply's.
+If most of them had been heard and were away again, the outcome was at first told without them. That is [now so](../sorting-failed-nights.md#the-nights-that-the-eight-causes-left) only for a store in no doubt. These receipts count with the refusals, so they push out no apply's.
 
 **Cost.** One round of the keepers before such an answer. If they go away within that round, or the leader changes while they are away, it is `pending` until they return.
 Another store that reads the outcome from them lists no receivers for it, [unless it succeeded](bug-a-recorded-retry-skipped-a-rack.md). In seeds 590200042 and 590300072 the checker then read `mute *` by that store's show. It now holds such an outcome to the receivers of the earlier tries, and of the outcome that it repeats.

@@ -149,6 +149,31 @@ TEST_F(ALeaderThatMissedATakeover, DropsItsOwnForcedApply) {
 
 using Standby = Leadership::Standby;
 
+TEST_F(ALeaderWithARival, GivesItsOwnFirstTryTheOutcomeThatTheRivalGaveTheRetry) {
+  model.controller(0).cut = {true, true};
+  Request patch = first_try("swap", Patch{{swap(0, 0, 7)}});
+  patch.ticket = desk(0).ticket();
+  ASSERT_EQ(desk(0).submit(patch).outcome, Outcome::pending);
+  command(1);
+  model.run_for(3s);
+  desk(1).submit(first_try("removal", Patch{{remove(0, 0)}}));
+  model.run_for(1s);
+  patch.ticket = desk(1).submit(patch).ticket;
+  desk(1).submit(patch);
+  model.run_for(1s);
+  ASSERT_EQ(desk(1).reply(patch.id).value().outcome, Outcome::superseded);
+
+  // The rack's receipt says refused, and only the keepers know better.
+  model.controller(1).power_off();
+  model.controller(0).cut = {};
+  model.is_lost = [](const Model::Datagram& it) { return it.from != 0 && it.to != 0; };
+  model.run_for(5s);
+  EXPECT_EQ(desk(0).reply(patch.id).value().outcome, Outcome::pending);
+  model.is_lost = {};
+  model.run_for(5s);
+  EXPECT_EQ(desk(0).reply(patch.id).value().outcome, Outcome::superseded);
+}
+
 TEST_F(ALeaderWithARival, IsSucceededOnlyOnCommandAndMutesActMeanwhile) {
   EXPECT_FALSE(desk(1).lead());
   EXPECT_EQ(desk(1).leadership().standby, Standby::another_store_leads);

@@ -340,6 +340,55 @@ TEST_F(ARecordedSuccess, StandsThoughOneRackCanNoLongerTakeIt) {
   EXPECT_EQ(retry(patch).outcome, Outcome::acknowledged);
 }
 
+TEST_F(WithKeepersAway, AnOldStoreDoesNotGiveABlankRackAPatchThatAnotherHasRefused) {
+  cut({0});
+  Request patch = request(swap(0, 0, 7));
+  patch.ticket = desk().ticket();
+  ASSERT_EQ(ask(patch).outcome, Outcome::pending);
+  const Contents first_store = model.store().contents;
+  reboot_with(model.controller(), old_store);
+  heal();
+  ASSERT_EQ(ask(remove(0, 0)).outcome, Outcome::acknowledged);
+  ASSERT_EQ(retry(patch).outcome, Outcome::refused);
+
+  // The rack is heard a moment before the keepers.
+  cut({2, 3});
+  reboot_with(model.node(0), {});
+  reboot_with(model.controller(), first_store);
+  model.run_for(1s);
+  heal();
+  EXPECT_EQ(retry(patch).outcome, Outcome::refused);
+  EXPECT_THAT(playing(0), testing::Not(testing::Contains(stereo(0, 7))));
+}
+
+/// A store that has gone back reads its keepers, and then loses them. Another store may be giving them an outcome.
+class ARetryAfterTheKeepersHaveLeft : public WithKeepersAway {
+ protected:
+  ARetryAfterTheKeepersHaveLeft() {
+    patch.ticket = desk().ticket();
+    reboot_with(model.controller(), {});
+    model.run_for(3s);
+    cut({2, 3});
+    model.run_for(5s);
+    const Reply reply = retry(patch);
+    EXPECT_EQ(reply.outcome, Outcome::pending);
+    EXPECT_THAT(reply.reason, HasSubstr("keepers may have the outcome"));
+  }
+
+  Request patch = request(add(0, 4, 7));
+};
+
+TEST_F(ARetryAfterTheKeepersHaveLeft, PlaysAndIsAnsweredWhenTheyReturn) {
+  expect_the_route();
+  heal();
+  EXPECT_EQ(ask(patch).outcome, Outcome::acknowledged);
+}
+
+TEST_F(ARetryAfterTheKeepersHaveLeft, IsAnsweredOnceTheCrewSaysThatTheyAreOff) {
+  ask(ApplyShow{.file = model.edited_file([](Plant&) {}), .switched_off = {"*"}}, 2s);
+  EXPECT_EQ(ask(patch).outcome, Outcome::acknowledged);
+}
+
 /// It named a rack just before an apply gave that name. Its client has missed the refusal, and the store is lost.
 class ARefusalThatOnlyTheKeepersHave : public WithKeepersAway {
  protected:

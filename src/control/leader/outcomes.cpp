@@ -309,6 +309,11 @@ void Outcomes::disarm(const Mirror& mirror, RequestKey target) {
 
 void Outcomes::on_forgotten() {
   ticket_ = random_.next() | 1;
+  // The client of a waiting request may have taken it to the leader that has worked meanwhile.
+  for (const Key& key : receivers_.store_has_gone_back() ? open_keys() : std::vector<Key>{}) {
+    if (const Found found = find_open(key); found.entry && !is_recorded(*found.entry))
+      found.edit().awaits_keepers = true;
+  }
   review_all();
 }
 
@@ -319,6 +324,16 @@ void Outcomes::review_all() {
 void Outcomes::on_moved(RequestKey request, std::uint64_t digest, media::SampleTime at) {
   const Found found = find_open({request, digest});
   if (found.entry && found.entry->reply.at != at) found.edit().reply.at = at;
+}
+
+bool Outcomes::is_asking_keepers(LocalTime now) const {
+  return !show_.has_read_keepers() && show_.boxes().has_just_opened(now);
+}
+
+std::optional<proto::Op::End> Outcomes::recorded_refusal(const proto::Op& op, LocalTime now) const {
+  const std::optional<Reply> recorded = std::as_const(show_).applies().lookup(op.request(), op.digest(), now);
+  if (!recorded || recorded->outcome != Outcome::refused || recorded->refusal == Refusal::id_reused) return {};
+  return refusal_of(recorded->refusal, recorded->reason);
 }
 
 // ---- Concluding
@@ -348,11 +363,9 @@ void Outcomes::review(Key key, LocalTime now) {
                              std::as_const(show_).applies().has_succeeded(key.first, key.second);
   if (is_its && recorded->outcome != Outcome::pending && !has_succeeded)
     return on_recorded(key.first, key.second, *recorded);
-  if (is_recorded(*found.entry)) {
-    if (!recorded) give_up(found, kForgotten);
-    if (recorded) watched_.insert(key);
-    return;
-  }
+  // An outcome that has been learnt from a keeper may have been told, though this leader has yet to commit it.
+  if (is_its && !has_succeeded) return void(watched_.insert(key));
+  if (is_recorded(*found.entry)) return give_up(found, kForgotten);
   if (std::string lost = review_parts(key, found, now); !lost.empty()) return give_up(found, std::move(lost));
   const Entry& entry = *found.entry;
   if (entry.reply.outcome == Outcome::unavailable) found.edit().reply.outcome = Outcome::pending;
@@ -411,10 +424,11 @@ void Outcomes::note_doubts(Key key, const Found& found) {
     found.edit().may_have_run = true;
 }
 
-/// Another store may have ended the request, and left the outcome only with the keepers.
+/// Another store may have ended the request, and left the outcome only with the keepers. It may also have done so
+/// since this leader read them.
 bool Outcomes::awaits_keepers(const RequestLog& log, const Entry& entry, LocalTime now) const {
-  return !show_.has_read_keepers() &&
-         (entry.awaits_keepers || (log.is_inherited(entry) && show_.boxes().has_just_opened(now)));
+  if (!entry.awaits_keepers) return log.is_inherited(entry) && is_asking_keepers(now);
+  return !show_.has_read_keepers() || !(std::as_const(show_).applies().can_record() || show_.are_keepers_off());
 }
 
 /// The receivers that have no part are waited for until they have a receipt, or fall silent. Some receiver must have

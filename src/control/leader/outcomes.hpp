@@ -58,6 +58,8 @@ class Outcomes final : public Receivers::Listener {
   void on_live(const Mirror& mirror) override;
   void on_forgotten() override;
   void on_moved(RequestKey request, std::uint64_t digest, media::SampleTime at) override;
+  bool is_asking_keepers(LocalTime now) const override;
+  std::optional<proto::Op::End> recorded_refusal(const proto::Op& op, LocalTime now) const override;
 
   /// Call it when the show has changed.
   void review_all();

@@ -34,6 +34,14 @@ void end(proto::Op& op, const proto::Op::End& end) {
   op.clear_sources();
 }
 
+/// Another store may have refused an entry that this leader has found in its own, and a receiver that has lost its disk
+/// has no receipt to stop that. A mute waits for nobody.
+bool may_be_refused(const Mailbox::Entry& entry) {
+  const proto::Op& op = entry.op;
+  return entry.inherited &&
+         ((op.has_patch() && !is_of_mutes(op)) || op.has_recall() || op.has_save() || op.has_erase());
+}
+
 /// A version cuts out every stream that it does not name. The outlook may be wrong about which those will be, so this
 /// names all that the table has, and all that any queued entry can bring it.
 void name_sources(proto::Op& version, const Mirror& mirror, const Plant& plant) {
@@ -349,6 +357,7 @@ void Receivers::clear_entries(Mirror& mirror, LocalTime now) {
     if (!doubt_of_names(next->op).empty() && std::ranges::none_of(mirror.mailbox().entries(), is_urgent)) return;
     // Its place among the armed changes must be known first.
     if (next->undated && !time_.show_time(now) && mirror.table().has_rows(Table::Kind::kCue)) return;
+    if (may_be_refused(*next) && listener_.is_asking_keepers(now)) return;
     const bool was_admitted = next->admitted;
     const std::optional<Result<>> room = was_admitted ? Result<>() : admit(mirror, *next, now);
     if (!room) return;
@@ -359,6 +368,8 @@ void Receivers::clear_entries(Mirror& mirror, LocalTime now) {
       if (!*room) end(entry.op, refusal_of(Refusal::overload, room->error().message));
       if (entry.first_tried != 0 && is_overtaken(entry, mirror, mirrors_))
         end(entry.op, ending_of(proto::Receipt::SUPERSEDED, "a later request reached it first"));
+      if (const auto refusal = may_be_refused(entry) ? listener_.recorded_refusal(entry.op, now) : std::nullopt)
+        end(entry.op, *refusal);
       if (entry.op.has_show()) name_sources(entry.op, mirror, plant_);
     };
     mirror.clear_next(complete, now);
@@ -584,8 +595,10 @@ LocalTime Receivers::send(LocalTime now) {
     if (due(mirror, now) <= now) {
       Message message = mirror.next_message(timer_.released(), now);
       const Mailbox::Entry* next = mirror.next_to_clear();
-      if (auto* ops = std::get_if<proto::Ops>(&message); ops && next && next->inherited && next->awaits_timer)
-        ops->set_has_more(timer_.awaits_only_time());
+      if (auto* ops = std::get_if<proto::Ops>(&message); ops && next && next->inherited) {
+        if (next->awaits_timer) ops->set_has_more(timer_.awaits_only_time());
+        if (!next->awaits_timer && may_be_refused(*next) && listener_.is_asking_keepers(now)) ops->set_has_more(true);
+      }
       const std::size_t sent = sender_.send(receiver, message);
       // A long message is paced, and has only begun to leave.
       if (const auto* ops = std::get_if<proto::Ops>(&message); ops && sent > 0) timer_.note_sent(receiver, *ops, now);

@@ -41,6 +41,10 @@ class Receivers {
     virtual void on_live(const Mirror& mirror) = 0;
     virtual void on_forgotten() = 0;
     virtual void on_moved(RequestKey request, std::uint64_t digest, media::SampleTime at) = 0;
+    /// True while a new leader expects to read the outcomes that the keepers hold.
+    virtual bool is_asking_keepers(LocalTime now) const = 0;
+    /// Another store may have refused the request of `op`, and left that with the keepers.
+    virtual std::optional<proto::Op::End> recorded_refusal(const proto::Op& op, LocalTime now) const = 0;
   };
 
   Receivers(const Plant& plant, KeyServer& sender, std::vector<Event>& events, Listener& listener, Life life);

@@ -506,6 +506,7 @@ void ShowLeader::end_save(LocalTime now) {
   const auto open_before = open_applies();
   register_.end_save();
   has_read_keepers_ |= register_.has_committed();
+  if (register_.has_committed()) are_keepers_off_ = !is_attached();
   is_stirred_ = true;
   has_closed_an_apply_ |= open_applies() < open_before;
   if (!is_founded() || id_of(register_.running()) == id()) return;

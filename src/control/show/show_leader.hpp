@@ -78,6 +78,8 @@ class ShowLeader {
   bool has_read_keepers() const { return has_read_keepers_; }
   /// Whether any leader of this store has.
   bool has_met_keepers() const { return register_.record().was_committed(); }
+  /// Whether the last commit was without most keepers, on the crew's word that they are off.
+  bool are_keepers_off() const { return are_keepers_off_; }
   std::uint64_t promise() const { return register_.record().promise(); }
   /// Whether another leader keeps outbidding this one, as it does if the two share neither a store nor a network.
   bool has_unheard_rival(LocalTime now) const;
@@ -149,6 +151,7 @@ class ShowLeader {
   std::set<std::uint64_t> read_values_;  ///< see unread_value()
   bool was_vouched_for_ = false;         ///< it has been attached since it last took a version from the nodes
   bool has_read_keepers_ = false;
+  bool are_keepers_off_ = false;
   bool has_closed_an_apply_ = false;
   bool is_stirred_ = true;
   LocalTime review_at_;
