@@ -98,6 +98,20 @@ def test_the_checker_lets_a_keeper_silence_only_an_old_disk_that_is_unconfirmed(
     assert any("for want of a table" in found for found in run.violations["play"])
 
 
+@pytest.mark.parametrize("last_cause", ["no-table", "lost"])
+def test_the_last_packets_before_a_power_cut_are_withheld_only_if_those_before_them_were(tmp_path, last_cause):
+    simulated.rehearse("club", 5, tmp_path)
+    run = Run(tmp_path)
+    [life] = [each for each in run.lives[run.place["wedge-4"]] if each.on < 11_520 * MS < each.off]
+    gap = max((each for each in life.said["gap"] if each[1] == 0), key=lambda each: each[3])
+    assert gap[-1] == "no-table"
+    life.said["gap"].remove(gap)
+    life.said["gap"] += [[*gap[:4], gap[4] - 1, "no-table"], [*gap[:3], gap[3] + gap[4] - 1, 1, last_cause]]
+    judge_sound(run)
+    missed = [found.split(" from")[0] for found in run.violations["play"]]
+    assert missed == ["wedge-4:1 (guitars) misses 4 owed packets"] * (last_cause == "lost")
+
+
 def test_the_checker_finds_a_door_whose_record_is_not_what_clients_sent(night):
     run = Run(night[0])
     judge_the_door(run, [Request("cue-1", "patch", 0, order=1)])

@@ -148,7 +148,10 @@ def judge_stint(run, n, life, stint, blocks, excuses):
     deadlines, stint.first_heard = times + excuses.flight(stint.stream), times[heard > 0].min(initial=NEVER)
     due = deadlines < life.seen - run.order_lag
     where = f"{run.name(n)}:{stint.output + 1} ({run.streams[stint.stream]['name']})"
-    wrong = (heard + reported != 1) & ((deadlines < last_reportable(run, n, life)) | (reported > 0))
+    unreportable = (deadlines >= last_reportable(run, n, life)) & (reported == 0)
+    wrong = (heard + reported != 1) & ~unreportable
+    for packet in np.flatnonzero(unreportable[1:] & (heard[1:] == 0)) + 1:
+        withheld[packet] = withheld[packet - 1]  # The silence went on, and the power went before its next report.
     if wrong.any():
         run.breaks("gaps", f"{where} misreports {wrong.sum()} packets from {times[wrong][0] / S:.3f} s")
     missed = due & (heard == 0)

@@ -56,8 +56,11 @@ class Answers:
                 truth.breaks("B14", f"{named(request)} is acknowledged, and {pairs} never had both networks")
 
     def judge_supersession(self, request):
-        """Something else must have touched one of its outputs, or taken it back."""
+        """Something else must have touched one of its outputs, or taken it back. A withdrawal must have come too late."""
         truth, begin, end = self.truth, request["asked"], request["answered"]
+        armed = self.registers.by_id.get(request.get("withdraws"), {})
+        if "at_sample" in armed and truth.due(armed, armed["at_sample"]) <= end:
+            return
         places = {key[:2] for key, writes in self.registers.writes.items() if any(w.request is request for w in writes)}
         others = [each.request for key, writes in self.registers.writes.items() if key[:2] in places for each in writes]
         others += truth.applies + [each for each in truth.requests if each.get("withdraws") == request["id"]]

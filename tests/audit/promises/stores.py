@@ -241,7 +241,11 @@ def half_a_request(racks):
         racks.start("amp-2")
         racks.command(*command, wait=3)
         racks.start("amp-3")
-        racks.says("D28", "acknowledged", *command)
+        return racks.command(*command)
+
+    def is_acknowledged(*command):
+        reply = interrupted(*command)
+        racks.expect("D28", reply.get("outcome") == "acknowledged", f"{' '.join(command)}: {reply}")
 
     def save(name, amps, stream):
         routes = [{"receiver": amp, "output": output, "stream": each, "channels": 1} for amp in amps for output, each in ((1, "main"), (5, stream))]
@@ -250,14 +254,19 @@ def half_a_request(racks):
     racks.unload()
     for name, amps, stream in ("away", AMPS[1:], "side"), ("act", AMPS[:2], "main"):
         save(name, amps, stream)
-        interrupted("scene", "recall", name, "--id", f"recall-{name}")
+        is_acknowledged("scene", "recall", name, "--id", f"recall-{name}")
         for amp in amps:
             racks.hears("D33", amp, 5, stream)
     racks.load()
-    interrupted("scene", "delete", "act", "--id", "delete")
-    interrupted("scene", "save", "all", "--id", "all")
+    is_acknowledged("scene", "delete", "act", "--id", "delete")
+    asked, saving = now(), interrupted("scene", "save", "all", "--id", "all")
+    # The retry is superseded at a rack that missed the first try and has been patched since: it would save the later patch.
+    patched = {each["place"][0] for each in racks.requests if each["asked"] < now() and each["answered"] > asked} - {"amp-1"}
+    ends = {each["receiver"]: each["outcome"] for each in saving.get("receivers", ())}
+    left_out = {amp for amp in patched if ends.get(amp) == "superseded"}
+    racks.expect("D28", saving.get("outcome") == ("superseded" if left_out else "acknowledged"), f"scene save all: {saving}")
     scenes = racks.http("GET", "/scenes")[1]["scenes"]
-    racks.expect("D21, D33", {each["name"]: each["receivers"] for each in scenes} == {"away": 2, "all": 3}, f"the scenes are {scenes}")
+    racks.expect("D21, D33", {each["name"]: each["receivers"] for each in scenes} == {"away": 2, "all": 3 - len(left_out)}, f"the scenes are {scenes}")
 
 
 def reset(racks):
