@@ -32,3 +32,21 @@ Three gaps in the tests are closed too. Another show's route, and a blank table'
 | 730000136 | The swarm | The swarm. Its crew removed the last voter | It leaves one |
 
 For 640005387 the other option was to date the 11 ms before a power cut from the route's start. That would have eased the promise, where one line of the product keeps it.
+
+## False alarms
+
+Each has a test that passes the honest night, and catches its nearest dishonest one, but for the promise check's two.
+
+| Judge | False alarm | It now asks |
+|---|---|---|
+| `corvane check` | No lock in a split of a stored show with added voters | For most of the first voters too. The test forges the `added-voter` records, since this build adds no voter |
+| `corvane check` | Silence on an old disk that has a reset's settings, and a table from before it (8900365) | Nothing of the streams whose ids that table has wrong, until the rack has caught up |
+| `corvane check` | "Its time had not come", for a cue that had fired, when a lost store took its retry after show time went back an hour | Whether the rack's show time had reached the sample since the first try |
+| The outside audit | `sim club 5`: the last 3 packets before a power cut, after a keeper had silenced the rack | The cause of the last reported gap goes on to the power cut, and is judged as before |
+| The promise check | A withdrawal that is "superseded by nothing" | That some device had reached the armed change's sample by the answer. No night has met this since |
+| `half_a_request` | A scene's save ended `superseded` | That it did so only at a rack which missed the first try and was patched meanwhile, and that just those lack the scene. In three runs it ended once `acknowledged`, and twice `superseded` |
+
+The third was found while we looked for another: a rack blamed for a removal that followed an armed recall, with show time going back between them.
+We drew 3,600 small nights of that shape, with lost stores, old disks, cuts and a second jump. Six had the third false alarm, and none had the one that we sought, so it stays a known issue.
+
+Some of those nights show a cost in time. For over 1.5 s after the racks return on an earlier time, a controller that stayed up can still choose a scene's sample by the old one. The racks switch at once, and the reply names them as late.

@@ -62,7 +62,7 @@ class Claim {
     }
     // A late copy repeats the outcome, though show time may have gone back since.
     const bool is_repeated = context_.requests.was_carried_out_before(request_, request_.accepted);
-    if (step_.came_early && !is_repeated) judge_early_switch();
+    if (step_.came_early && !is_repeated && !fell_due_under_an_earlier_try()) judge_early_switch();
     if (!adds && !could_leave() && !excuse_if(context_.report, "unknown-route", may_remove_unknown()))
       complain("its removal could not reach both networks at once");
     if (witnessed && request_.reply.stamp && !request_.is_apply() && request_.settled.contains(rack_.node) &&
@@ -249,6 +249,11 @@ class Claim {
     return std::ranges::any_of(box_.spells, goes_on_as) ||
            context_.versions.fit(spell.feed, founded, rack_.node).outputs() != spell.feed.outputs() ||
            (!had_it(&founded) && std::ranges::any_of(versions_during(context_, rack_.node, wait()), had_it));
+  }
+
+  bool fell_due_under_an_earlier_try() const {
+    return request_.reply.stamp && context_.show_times.reached(box_.node, media::time_of({*request_.reply.stamp}),
+                                                               request_.first_asked) < request_.accepted;
   }
 
   /// For a change that was acknowledged before true time had come to it, which only a jump of show time explains.

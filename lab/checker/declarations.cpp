@@ -167,14 +167,16 @@ std::vector<bool> Declarations::quorums(const Reach& reach, const Parts& parts) 
 }
 
 std::vector<bool> Declarations::sure_parts(const Reach& reach, const Parts& parts) const {
-  const std::uint16_t seats = show::deciding_seats(show_);
-  std::vector<bool> sure(parts.size(), seats == std::ranges::count_if(show_.nodes, &show::Node::votes));
-  if (sure.empty() || sure.front()) return sure;
   std::vector<std::string> names;  // seats are in their order
-  names.reserve(voters_.size());
-  for (const Voter& voter : voters_) names.push_back(show_.nodes[voter.node].name);
+  for (const Voter& voter : voters_) {
+    if (seating_.is_of_the_first_list(voter.node)) names.push_back(show_.nodes[voter.node].name);
+  }
+  const std::size_t seats = std::min<std::size_t>(show::deciding_seats(show_), names.size());
+  std::vector<bool> sure(parts.size(), seats == voters_.size());
+  if (sure.empty() || sure.front()) return sure;
   std::ranges::sort(names);
-  const auto decides = [&](const Voter& it) { return show_.nodes[it.node].name < names[seats]; };
+  names.resize(seats);
+  const auto decides = [&](const Voter& it) { return std::ranges::binary_search(names, show_.nodes[it.node].name); };
   const std::vector<int> margin = margins(seating_, reach, parts, voters_, decides);
   for (NodeId node = 0; node < parts.size(); ++node) {
     if (has_reached(node) || margin[parts[node]] > 0) sure[parts[node]] = true;

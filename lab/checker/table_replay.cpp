@@ -206,6 +206,7 @@ class Replay {
     const Request* request = cue == armed.end() ? try_taken(*tenure, said.key, said.accepted) : cue->request;
     if (said.cause == TableCause::loaded || said.cause == TableCause::restored) {
       tenure->held = table_named(*tenure, said);
+      note_ids_of_an_old_table(*tenure);
     } else if (said.cause != TableCause::other) {
       if (request && said.done) make_earlier_steps(*tenure, *request, said.cue.has_value());
       if (tenure->held->model.armed().empty() && tenure->stepped_at < now_) tenure->unarmed_at = now_;
@@ -581,13 +582,31 @@ class Replay {
         if (change.alters(feed.stream)) note_join(tenure, feed.stream, from);
         if (feed.backup && change.alters(feed.backup->stream)) note_join(tenure, feed.backup->stream, from);
       }
-      for (const auto& [stream, form] : context_.versions.at(last->show).streams) {
-        if (change.channels_left(stream) == 0 || is_born_again(context_, last->version, next->version, {true, stream}))
-          context_.old_ids[{stream, tenure.cables}] += between(from, switched(tenure.cables, now_));
-      }
+      note_old_ids(tenure, *last, *next, between(from, switched(tenure.cables, now_)));
     }
     if (last != next && last->settings != next->settings) tenure.settings.emplace_back(now_, last->settings);
     tenure.owed = next;
+  }
+
+  /// For that `time`, the box may ask for the streams by the ids that they had in the `earlier` table.
+  void note_old_ids(const Tenure& tenure, const TableState& earlier, const TableState& later, Span time) const {
+    const ShowChange change(context_.versions, earlier.show, later.show, tenure.device);
+    for (const auto& [stream, form] : context_.versions.at(earlier.show).streams) {
+      if (change.channels_left(stream) == 0 || is_born_again(context_, earlier.version, later.version, {true, stream}))
+        context_.old_ids[{stream, tenure.cables}] += time;
+    }
+  }
+
+  /// An old disk may have the settings of a version, and a table from before it. That lasts until it has caught up.
+  void note_ids_of_an_old_table(const Tenure& tenure) const {
+    if (tenure.held->is_blank || tenure.held->version == tenure.owed->version) return;
+    const auto& steps = context_.table_steps[tenure.cables];
+    const auto next = std::ranges::find_if(steps, [&](const auto& it) {
+      return it.first > now_ && it.second.cause != TableCause::other && it.second.cause != TableCause::fired;
+    });
+    const Span held = between(now_, next == steps.end() ? TrueTime::never() : next->first);
+    for (const Span time : racks_.at(tenure.cables).expected.behind() & held)
+      note_old_ids(tenure, *tenure.held, *tenure.owed, between(start_of(time), switched(tenure.cables, end_of(time))));
   }
 
   /// A route that plays on until its successor's stream comes loses its backup to a version, as any other route does.

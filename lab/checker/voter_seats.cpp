@@ -38,8 +38,11 @@ VoterSeats::VoterSeats(const CheckContext& context) : context_(context) {
       if (context.versions.at(apply->head.scene).added_voters.contains(node))
         added_at = std::min(added_at, apply->accepted);
     }
-    if (added_at != TrueTime::never()) {
-      seats_.push_back({.node = node, .added_at = added_at, .is_admitted = false, .is_held = false});
+    if (context.versions.at(evidence::kFirstShow).added_voters.contains(node)) {
+      seats_.push_back({.node = node, .is_of_the_first_list = false});
+    } else if (added_at != TrueTime::never()) {
+      seats_.push_back(
+          {.node = node, .is_of_the_first_list = false, .added_at = added_at, .is_admitted = false, .is_held = false});
     } else if (context.show.nodes[node].votes()) {
       seats_.push_back({.node = node});
     }

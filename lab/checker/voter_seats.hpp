@@ -30,9 +30,13 @@ class VoterSeats {
   /// False while some leader may not yet count this added voter.
   bool surely_has_a_seat(NodeId voter) const;
 
+  /// False if an apply has added this voter, in this run or in an earlier one.
+  bool is_of_the_first_list(NodeId voter) const { return seat_of(voter).is_of_the_first_list; }
+
  private:
   struct Seat {
     NodeId node = 0;
+    bool is_of_the_first_list = true;
     TrueTime added_at{};  ///< when the first apply that gives it a vote was accepted
     bool is_admitted = true;
     evidence::NameKey box = 0;  ///< on the node's cables

@@ -3,7 +3,7 @@
 import pytest
 from forgery import SECOND, Forgery
 from product import REPOSITORY, rehearse
-from test_check_edges import EMPTY, cut, settle_nowhere
+from test_check_edges import EMPTY, cut, number_of, settle_nowhere
 from test_check_exemptions import NEEDLESS, excused
 from test_check_lost_copies import mute
 from test_check_requests import SHOW, add, end_as, id_at, night, off
@@ -89,3 +89,39 @@ def test_a_box_of_another_show_may_play_only_what_that_shows_controller_was_aske
     forged.find("control", "edit", 9)[0][6] += 1
     forged.remove("control", forged.find("control", "named", 9))
     assert_caught(forged, UNASKED)
+
+
+@pytest.mark.parametrize("had_fallen_due", [True, False])
+def test_a_retry_may_be_acknowledged_after_show_time_went_back_only_if_its_time_had_come(tmp_path, had_fallen_due):
+    earlier = ', clock_error = "-3600s"'
+    others = crew(6, "power-off", ', for = "0.3s", node = ["gm", "desk", "wedge", "core-*"]' + EMPTY + earlier)
+    forged = night(tmp_path, add(4, "click", ', in = "1.5s"'), off(4.3, 2.5, "control", EMPTY), others, off(6, 1, "amp", earlier))
+    assert forged.find("control", "request", 6)[0][6] > 3000 * SECOND
+    if not had_fallen_due:
+        for reply in forged.find("control", "reply"):
+            reply[6] = reply[6] if reply[6] == "-" else reply[6] + 48_000
+    assert ("its time had not come" in forged.check().stdout) != had_fallen_due
+
+
+@pytest.mark.parametrize("is_from_before", [True, False])
+def test_a_disk_with_the_settings_of_a_reset_excuses_silence_only_if_its_table_is_from_before(tmp_path, is_from_before):
+    events = crew(4, "reset-show", ', file = "same.toml"'), off(5, 5, "control"), *(cut(5, 5, keeper, "control") for keeper in ("gm", "wedge"))
+    show = SHOW.replace('"console"', '"console", keeper = false')
+    forged = night(tmp_path, add(2, "mix"), add(2.1, "mix"), add(2.2, "mix"), *events, off(5, 0.5, "amp", ', disk = "older"'), show=show, same=show)
+    assert "wrong-stream" in [gap[-1] for gap in forged.find("amp", "gap", 6, 10)]
+    after_the_reset, on_the_disk, again = forged.find("amp", "runs", 4)
+    on_the_disk[2:] = after_the_reset[2:]
+    forged.remove("amp", [again])
+    if not is_from_before:
+        forged.find("amp", "table-step", 5)[0][3] = forged.find("amp", "table-step", 4, 5)[-1][3]
+    said = forged.check().stdout
+    assert ("No promise broke" if is_from_before else "owed, but not played") in said, said
+
+
+@pytest.mark.parametrize("added, is_owed", [([], True), (["wedge"], True), (["amp"], False), (["amp", "desk"], False)])
+def test_a_lock_is_owed_only_with_most_of_the_voters_that_a_stored_show_had_first(tmp_path, added, is_owed):
+    forged = night(tmp_path, APPLY % (1.5, "same"), off(2, 60, "wedge"), same=SHOW.replace('"dj"', '"guest"'))
+    forged.say("amp", 3, 14, "holdover")
+    for node in added:
+        forged.add("conductor", 0, "added-voter", 0, number_of(forged, node))
+    assert ("amp: was not locked" in forged.check().stdout) == is_owed
