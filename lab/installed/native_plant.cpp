@@ -89,7 +89,7 @@ std::filesystem::path NativePlant::log_of(NodeId node) const {
 // Files in one folder are created one at a time, so hundreds of nodes that made theirs as they booted would wait for
 // one another, which racks with disks of their own do not.
 void NativePlant::make_blank_files(NodeId node) const {
-  std::ofstream(log_of(node), std::ios::app).close();
+  if (runner_of(node) == node) std::ofstream(log_of(node), std::ios::app).close();
   if (parts_.show.nodes[node].role == Role::controller) return;
   for (const char* extension : {"disk", "disk.links", "disk.keys"})
     const Descriptor blank(open(file_of(node, extension).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));

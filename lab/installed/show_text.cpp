@@ -2,6 +2,7 @@
 
 #include <fstream>
 #include <regex>
+#include <sstream>
 
 #include "show/export.hpp"
 #include "show/latency.hpp"
@@ -10,17 +11,17 @@
 namespace corvane::installed {
 namespace {
 
-std::string with_latency(const std::filesystem::path& source, Duration latency) {
-  const std::regex sets_latency(R"(^(rehearsal_)?latency\s*=)");
-  std::string text = fmt::format("latency = \"{}ns\"\n", latency.count());
-  std::ifstream file(source);
+/// The lines of `text`, without those at its top that set the name or a latency. With `those`, only they.
+std::string lines_of(std::istream&& text, bool those) {
+  const std::regex setting(R"((name|latency|rehearsal_latency)\s*=)");
+  std::string kept;
   bool is_at_top = true;
-  for (std::string line; std::getline(file, line);) {
+  for (std::string line; std::getline(text, line);) {
     is_at_top &= !line.starts_with('[');
-    const bool is_replaced = is_at_top && std::regex_search(line, sets_latency, std::regex_constants::match_continuous);
-    if (!is_replaced) text += line + '\n';
+    if (those == (is_at_top && std::regex_search(line, setting, std::regex_constants::match_continuous)))
+      kept += line + '\n';
   }
-  return text;
+  return kept;
 }
 
 }  // namespace
@@ -37,7 +38,7 @@ void describe_for_racks(show::Show& show) {
 std::string text_for_racks(const show::Show& show, const std::filesystem::path& source,
                            const std::filesystem::path& place) {
   const std::string exported = show::to_toml(show);
-  const std::string edited = with_latency(source, show.latency);
+  const std::string edited = lines_of(std::istringstream(exported), true) + lines_of(std::ifstream(source), false);
   const Result<show::Show> read = show::parse_show(edited, place, {.any_address = true});
   return read && show::to_toml(*read) == exported ? edited : exported;
 }
