@@ -19,7 +19,7 @@ constexpr std::string_view kFirstSteps = R"(
 constexpr std::string_view kExamples = R"(
 corvane rehearse shows/club.toml scenarios/bad-night.toml --out out/night
 corvane rehearse shows/club.toml scenarios/bad-night.toml --lockstep --out out/night   at 4 ms, on any machine
-corvane rehearse shows/club.toml scenarios/changeover.toml --native --out out/night   the installed nodes
+corvane rehearse shows/club.toml scenarios/changeover.toml --installed --out out/night   the installed nodes
 corvane rehearse shows/club.toml scenarios/changeover.toml --sim --latency-ms 3.5 --seed 7 --out out/sim
 corvane rehearse shows/club.toml scenarios/quiet.toml --sim --listen stage-array --listen field-array --out out/heard
 corvane check out/night

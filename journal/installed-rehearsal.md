@@ -1,0 +1,1 @@
+# Rehearsing the installed nodes on our switch
