@@ -92,7 +92,7 @@ Result<control::Keyring> load_keys(const std::string& name, const Arguments& arg
   }
   std::error_code unreadable;
   const fs::path file = is_directory(arguments.keys, unreadable) ? arguments.keys / (name + ".key") : arguments.keys;
-  const Result<control::Keyring> read = os::read_key_file(file);
+  Result<control::Keyring> read = os::read_key_file(file);
   if (!read) return fail("--key: {}", read.error().message);
   if (read->box == name) return read;
   if (!read->box.empty()) {

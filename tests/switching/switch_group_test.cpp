@@ -202,7 +202,7 @@ TEST_F(Switches, ABurstThatIsLongerThanTheBufferOverflowsIt) {
   join("amp", "camera");
   for (int n = 0; n < 1000; ++n) host("camera").write(packet("camera", wire::Traffic::video), now_ + n * 1us);
   run_for(20ms);
-  EXPECT_NEAR(host("amp").heard.size(), 100 + 512 * 1024 / (kPayload + 46), 5);
+  EXPECT_NEAR(host("amp").heard.size(), 100 + 512.0 * 1024 / (kPayload + 46), 5);
   EXPECT_EQ(group_->totals().overflowed, 1000 - host("amp").heard.size());
 }
 
