@@ -119,7 +119,8 @@ def test_a_lone_controller_leads_again_on_the_scenes_that_were_saved_before_any_
                   f"--listen-client-urls={url}", f"--advertise-client-urls={url}")
 
     def start():
-        return machine.start_node("controller", REPOSITORY / "shows" / "stenholt.toml", "--store", "etcd://127.0.0.1:2379")
+        options = "--store", "etcd://127.0.0.1:2379", "--show-log", hall.folder / "controller.jsonl"
+        return machine.start_node("controller", REPOSITORY / "shows" / "stenholt.toml", *options)
 
     first, crew = start(), machine.start(sys.executable, program_scenes.__file__)
     assert crew.process.wait(timeout=3600) == 0 and int(crew.log.read_text()) >= program_scenes.KEYS, crew.log.read_text()
