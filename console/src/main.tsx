@@ -13,6 +13,7 @@ import { ignoreDoublePresses } from "./double_press";
 import { forOperators, Live, useLive } from "./live";
 import { Banner } from "./parts/banner";
 import { Login } from "./parts/login";
+import { LongWaits } from "./parts/long_waits";
 import { Caller } from "./types";
 import { Unfinished } from "./unfinished";
 import { Alarms } from "./views/alarms";
@@ -106,6 +107,7 @@ function Console({ caller, onLeave }: { caller: Caller; onLeave: () => void }) {
       </header>
       <Banner health={health} staleMs={staleMs} />
       <Unfinished />
+      {live && <LongWaits live={live} />}
       <main class={`${view} ${stale ? "stale" : ""}`}>{content}</main>
     </>
   );

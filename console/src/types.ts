@@ -222,7 +222,7 @@ export interface Reply {
   outcome: string;
   reason: string;
   order: number;
-  receivers: { receiver: string }[];
+  receivers: { receiver: string; outcome: string }[];
 }
 
 export interface Output {

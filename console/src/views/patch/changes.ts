@@ -111,12 +111,20 @@ interface Open {
   acceptedUnder?: string;
   /** The controller's last answer was that it cannot take it yet. */
   isPutOff?: boolean;
+  /** What the leader last said that it waits for, and how often in a row it has said that it waits. */
+  wait?: { why: string; receivers: string[]; times: number };
+  /** The boxes that the operator has named as switched off. */
+  switchedOff?: string[];
+  /** The unheard receivers whose routes the operator lets it remove unseen. */
+  mayRemove?: string[];
+  isGivenUp?: boolean;
 }
 
 /** In the order in which the operator made them. */
 const open: Open[] = [];
 
 const isApply = ({ path }: Change) => /^\/(show|sheet|restore|labels|streams\/.*)$/.test(path);
+const editsTheShow = (change: Change) => isApply(change) || change.path.startsWith("/boxes/");
 const mayTouchAny = (change: Change) => change.path.startsWith("/scenes/") || isApply(change);
 const isMute = ({ label }: Change) => label.startsWith("Mute");
 const isInaudible = ({ label, path }: Change) =>
@@ -160,10 +168,33 @@ async function inTurn(change: Change, work: (mine: Open) => Promise<unknown>) {
   }
 }
 
+const noteWait = (mine: Open, why: string, receivers: string[] = []) =>
+  (mine.wait = { why, receivers, times: (mine.wait?.times ?? 0) + 1 });
+
+/** A new leader needs a moment to hear the plant, and nobody should be asked meanwhile. */
+const timesOfALongWait = 4;
+
+/** The changes that have waited long, with what the operator can do about each. */
+function longWaits() {
+  return open.flatMap((mine) => {
+    const { change, wait, accepted, switchedOff = [] } = mine;
+    if (!wait || mine.isGivenUp || wait.times < timesOfALongWait) return [];
+    return {
+      ...wait,
+      label: change.label,
+      switchedOff,
+      nameAsOff: editsTheShow(change) ? (boxes: string[]) => ((mine.switchedOff = [...switchedOff, ...boxes]), redraw()) : null,
+      allowRemoval: (boxes: string[]) => (mine.mayRemove = [...(mine.mayRemove ?? []), ...boxes]),
+      // The controller goes on with one that it has accepted.
+      giveUp: accepted ? null : () => ((mine.isGivenUp = true), redraw()),
+    };
+  });
+}
+
 /** A retry has the same id, so the change is made once however often it has to be sent. */
 async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>) {
   const { label, path, method = "POST", body, patienceMs } = mine.change;
-  const request = { id: freshId(), who: "console", emergency: mine.emergency, ...body };
+  const request: { id: string; may_remove?: string[]; [key: string]: unknown } = { id: freshId(), who: "console", emergency: mine.emergency, ...body };
   ownIds.add(request.id);
   const turn = ++desk.sending;
   const report = (outcome: string, reason?: string) =>
@@ -173,11 +204,17 @@ async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>)
       await awaitTurn(mine);
       // With a ticket it may be on its way already, and must get there before the mute.
       if (mustWait(mine) && holdsUpAMute(mine) && !mine.ticket) return report("not sent", "a later mute overtook it");
-      const reply = await ask<Reply>(`${path}?wait_ms=1000`, { method, body: { ...request, ticket: mine.ticket ?? "none" }, patienceMs });
+      if (mine.isGivenUp && !mine.accepted) return report("not acknowledged", `given up: ${mine.wait?.why ?? "no answer"}`);
+      const sent = { ...request, ticket: mine.ticket ?? "none", switched_off: mine.switchedOff };
+      if (mine.mayRemove) sent.may_remove = [...(request.may_remove ?? []), ...mine.mayRemove];
+      const reply = await ask<Reply>(`${path}?wait_ms=1000`, { method, body: sent, patienceMs });
       await onAccepted?.(reply);
       onAccepted = undefined;
       mine.accepted = true;
       mine.acceptedUnder = reply.ticket;
+      if (editsTheShow(mine.change))
+        noteWait(mine, reply.reason, reply.receivers.filter((it) => it.outcome === "pending").map((it) => it.receiver));
+      else delete mine.wait;
       report(reply.outcome, reply.reason);
       if (reply.outcome !== "pending") return;
     } catch (error) {
@@ -197,7 +234,10 @@ async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>)
         return report("not acknowledged", (error as Error).message);
       mine.accepted = false;
       mine.isPutOff = error instanceof Refusal && error.status === 503;
-      const why = wasSent || (mine.isPutOff && isApply(mine.change)) ? (error as Refusal).message : "the controller is not answering";
+      const isExplained = mine.isPutOff && (isApply(mine.change) || (!!present && present === before));
+      const why = wasSent || isExplained ? (error as Refusal).message : "the controller is not answering";
+      if (isExplained) noteWait(mine, why);
+      else delete mine.wait;
       report("pending", `${why}; it will be sent again`);
       await pause(500);
     }
@@ -342,14 +382,21 @@ async function undo() {
   redraw();
 }
 
-export function useChanges() {
+function useRedrawing() {
   const [, setDrawn] = useState(0);
   useEffect(() => {
     const draw = () => setDrawn((drawn) => drawn + 1);
     drawers.add(draw);
     draw(); // News may have come since the first drawing.
-    return () => (drawers.delete(draw), (desk.emergency = false));
+    return () => drawers.delete(draw);
   }, []);
+}
+
+export const useLongWaits = () => (useRedrawing(), longWaits());
+
+export function useChanges() {
+  useRedrawing();
+  useEffect(() => () => (desk.emergency = false), []);
   return {
     ...desk,
     send,
