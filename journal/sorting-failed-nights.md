@@ -65,6 +65,8 @@ Our first fix for 730000027 asked what the boxes had run before their files were
 Our first fix for 743000081 let a starting rack sound its old patch while its edits were held. The leader now says that more is to come, as it does for scenes.
 743000112 passed after the fix for 741000001, but only because its timing had moved. Its own test still failed.
 
+Three `late` nights passed after these fixes and [those of the checker](narrowing-the-checker.md), and left the list: 1404400239, 900008991 and 582000289. We did not trace why, so their causes may remain. 543000079 now has a marked echo in place of its gap.
+
 ## Waiting for a backlog
 
 | Option | Why not |
