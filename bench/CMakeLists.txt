@@ -8,6 +8,9 @@ target_link_libraries(micro_bench PRIVATE corvane_physics benchmark::benchmark_m
 add_executable(switch_rate switch_rate.cpp)
 target_link_libraries(switch_rate PRIVATE corvane_rig)
 
+add_executable(switch_load switch_load.cpp)
+target_link_libraries(switch_load PRIVATE corvane_native)
+
 add_executable(node_memory node_memory.cpp)
 target_link_libraries(node_memory PRIVATE corvane_rig)
 

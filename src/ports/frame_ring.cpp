@@ -73,7 +73,8 @@ void FrameWriter::write(TrueTime at, Bytes head, Bytes body) {
   const std::size_t offset = offset_of(position_);
   block.header_at(offset).time.store(at.ns, std::memory_order_relaxed);
   block.header_at(offset).length.store(static_cast<std::uint32_t>(length), std::memory_order_relaxed);
-  std::ranges::copy(body, std::ranges::copy(head, block.frame_at(offset)).out);
+  copy_bytes(head, block.frame_at(offset));
+  copy_bytes(body, block.frame_at(offset) + head.size());
   position_ += record_bytes(length);
   ring_.positions_->written.store(position_, std::memory_order_release);
 }
