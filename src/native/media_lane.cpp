@@ -23,6 +23,11 @@ WakeEvent& wake_event_of(const MediaLane::Parts& parts, WakeEvent& own) {
   return of_inputs ? *of_inputs : own;
 }
 
+Pacer::Reader reader_of(const MediaLane::Parts& parts) {
+  if (parts.sound_card != nullptr) return Pacer::Reader::sound_card;
+  return parts.ports != nullptr ? Pacer::Reader::program : Pacer::Reader::none;
+}
+
 }  // namespace
 
 MediaLane::MediaLane(const Parts& parts, const ThreadRecords& records)
@@ -40,9 +45,8 @@ MediaLane::MediaLane(const Parts& parts, const ThreadRecords& records)
       through_ports_(through_card_, parts.ports),
       inputs_(through_ports_.if_needed(), parts.files),
       status_recorder_(parts.show, parts.numbers, witness_, *this),
-      pacer_(parts.show.latency) {
+      pacer_(parts.show.latency, reader_of(parts)) {
   watched_.reserve(kMostWatched);
-  if (sound_card_ != nullptr) pacer_.expect_bursts();
   records_.mark_progress(witness_.now());
 }
 
@@ -129,12 +133,11 @@ void MediaLane::take_turn(bool has_rested) {
     all += is_standby_ ? legs_[leg]->collect_as_standby(*this)
                        : legs_[leg]->collect(std::span(watched_).subspan(1), *this);
   }
-  if (!has_rested) pacer_.note(now(), all.packets, !all.full);
-
   for (const Leg leg : kLegs) legs_[leg]->update(witness_.now());
   has_unrun_batch_ = false;
   begin_batch();
   run_task();
+  pacer_.note({now(), all.packets, !all.full, has_rested, task_->take_least_margin()});
   if (is_standby_ && all.full) due_ = now();
   records_.mark_progress(witness_.now());
   if (sound_card_) sound_card_->set_time(tick());

@@ -1,4 +1,4 @@
-// Decides when a busy device looks for media, since to be woken costs more than to play a packet.
+// Decides when a device looks for media, since to be woken costs more than to play a packet.
 #pragma once
 
 #include <algorithm>
@@ -8,52 +8,56 @@
 
 namespace corvane::native {
 
-/// A device with few streams is woken by each packet. One that has many, or a long latency, sleeps to the end of the
-/// tick.
+/// Where the latency has room for it, a lane sleeps through its packets for a tick at a time. Otherwise it is woken by
+/// each, unless it has very many. See journal/cheap-nodes.md.
 class Pacer {
  public:
+  /// Who takes the sound that the lane plays.
+  enum class Reader : std::uint8_t {
+    none,        ///< so a packet is in time until it fires
+    program,     ///< which may take it at any time before it fires
+    sound_card,  ///< likewise. Its senders send a period's packets at once
+  };
+
   static constexpr Duration kLongLatency = 80ms;
 
-  explicit Pacer(Duration latency) { set_latency(latency); }
+  Pacer(Duration latency, Reader reader) : reader_(reader) { set_latency(latency); }
 
-  void set_latency(Duration latency) {
-    is_leisurely_ = latency >= kLongLatency;
-    tick_ = std::min<Duration>(latency / 16, is_leisurely_ ? 8ms : 2ms);
-  }
+  void set_latency(Duration latency);
 
-  /// Sound cards send a period's packets at once. After a rest that gathered some, the next then begins with the first
-  /// packet, so that a burst costs two wake-ups.
-  void expect_bursts() { expects_bursts_ = true; }
-
-  /// After a wait that watched for media. `drained` is whether there may be none left to read.
-  void note(LocalTime now, std::size_t packets, bool drained) {
-    if (expects_bursts_ && std::exchange(resting_, false)) {
-      has_gathered_ = packets >= kBusy / 4;
-      tick_ends_ = now;
-      return;
-    }
-    if (expects_bursts_ && packets == 0) return;
-    if (now >= tick_ends_) {
-      tick_ends_ = now + tick_;
-      packets_ = 0;
-    }
-    packets_ += packets;
-    resting_ = drained && (packets_ >= (is_leisurely_ ? 1 : kBusy) || has_gathered_);
-  }
+  /// What one turn found.
+  struct Turn {
+    LocalTime now;
+    std::size_t packets = 0;
+    bool is_drained = true;                   ///< so there may be none left to read
+    bool has_rested = false;                  ///< before the turn, and not watched for media
+    Duration least_margin = Duration::max();  ///< from a played packet's arrival until it fires
+  };
+  void note(const Turn& turn) { is_leisurely_ ? note_at_leisure(turn) : note_in_haste(turn); }
 
   /// Until when media is to be left where it is. Never, if it is to be watched for now.
   LocalTime rest_ends(LocalTime now) const { return resting_ && now < tick_ends_ ? tick_ends_ : LocalTime::never(); }
 
  private:
-  static constexpr std::size_t kBusy = 16;
+  void note_at_leisure(const Turn& turn);
+  void note_in_haste(const Turn& turn);
 
+  Reader reader_;
   bool is_leisurely_ = false;
   Duration tick_{};
   LocalTime tick_ends_;
-  std::size_t packets_ = 0;
-  bool expects_bursts_ = false;
-  bool has_gathered_ = false;
   bool resting_ = false;
+
+  // At leisure.
+  LocalTime last_packet_;
+  Duration least_margin_ = Duration::max();    ///< in this window
+  Duration earlier_margin_ = Duration::max();  ///< in the one before
+  LocalTime window_ends_;
+
+  // In haste.
+  std::size_t packets_ = 0;  ///< in this tick
+  std::size_t packets_in_rest_ = 0;
+  bool has_gathered_ = false;
 };
 
 }  // namespace corvane::native

@@ -105,6 +105,7 @@ void MediaEngine::begin_turn(LocalTime now) {
 }
 
 void MediaEngine::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
+  waited_ = player_.clock().local_now() - arrived;
   const media::Verdict verdict = player_.on_datagram(leg, datagram, arrived);
   if (verdict == media::Verdict::taken) return;
   reporter_.discarded(
@@ -172,6 +173,7 @@ ShowTime MediaEngine::send_due(Running& running, ShowTime now) {
 media::HandOver MediaEngine::play(media::Block block) {
   if (muted_ == true) return media::HandOver::muted;
   block.unlocked |= player_.clock().is_unlocked() || player_.clock().is_off_course();
+  least_margin_ = std::min(least_margin_, block.fire_time() - player_.clock().now() + waited_);
   // A block that a sound card refuses may still sound on the outputs that the card has.
   if (meters_outputs_.get()) block.meter->measure(block);
   if (!converters_.play(block)) return media::HandOver::too_late;

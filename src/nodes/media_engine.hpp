@@ -4,6 +4,7 @@
 #include <boost/lockfree/spsc_queue.hpp>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "control/status_report.hpp"
@@ -22,6 +23,7 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
   void begin_turn(LocalTime now) override;
   void on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) override;
   LocalTime run() override;
+  Duration take_least_margin() override { return std::exchange(least_margin_, Duration::max()); }
 
   // The rest is for control.
 
@@ -97,6 +99,8 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
   Relaxed<bool> meters_outputs_;
   Relaxed<bool> meters_inputs_;
   std::optional<bool> muted_;  ///< as the converters were last told
+  Duration waited_{};          ///< by the present packet, since it arrived
+  Duration least_margin_ = Duration::max();
   std::vector<std::shared_ptr<Running>> senders_;
   SourceKeys source_keys_;
   StepQueue steps_;

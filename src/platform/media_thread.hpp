@@ -42,6 +42,9 @@ class MediaTask {
 
   /// Says when it next needs a turn.
   virtual LocalTime run() = 0;
+
+  /// The shortest time from a packet's arrival until it fires, of those that it has played since the last call.
+  virtual Duration take_least_margin() { return Duration::max(); }
 };
 
 /// The datagrams of streams go to its task, and no longer to the Host. Only control calls these.

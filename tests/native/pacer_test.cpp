@@ -9,40 +9,85 @@ namespace {
 constexpr LocalTime kNow{1'000'000'000};
 
 TEST(Pacer, AtALongLatencyOnePacketBeginsARest) {
-  Pacer pacer(96ms);
-  pacer.note(LocalTime{} + 1s, 1, true);
+  Pacer pacer(96ms, Pacer::Reader::program);
+  pacer.note({LocalTime{} + 1s, 1, true});
   EXPECT_EQ(pacer.rest_ends(LocalTime{} + 1s), LocalTime{} + 1006ms);
 }
 
 TEST(APacer, NeverHoldsUpADeviceWithFewStreams) {
-  Pacer pacer(4ms);
+  Pacer pacer(4ms, Pacer::Reader::none);
   for (LocalTime now = kNow; now < kNow + 20ms; now += 1ms) {
-    pacer.note(now, 8, true);
+    pacer.note({now, 8, true});
     EXPECT_EQ(pacer.rest_ends(now), LocalTime::never());
   }
 }
 
 TEST(APacer, RestsABusyDeviceForASixteenthOfTheLatencyButNotWhilePacketsWait) {
-  Pacer pacer(4ms);
-  pacer.note(kNow, 512, false);
+  Pacer pacer(4ms, Pacer::Reader::none);
+  pacer.note({kNow, 512, false});
   EXPECT_EQ(pacer.rest_ends(kNow), LocalTime::never());
-  pacer.note(kNow + 100us, 3, true);
+  pacer.note({kNow + 100us, 3, true});
   EXPECT_EQ(pacer.rest_ends(kNow + 100us), kNow + 250us);
   EXPECT_EQ(pacer.rest_ends(kNow + 250us), LocalTime::never());
 }
 
 TEST(APacerWhoseRestGatheredABurst, RestsFromTheNextPacketUntilTheBurstsEnd) {
-  Pacer pacer(16ms);
+  Pacer pacer(16ms, Pacer::Reader::sound_card);
   const LocalTime start{1'000'000'000};
-  pacer.expect_bursts();
-  pacer.note(start, 16, true);
-  pacer.note(start + 1ms, 6, true);
+  pacer.note({start, 16, true});
+  pacer.note({start + 1ms, 6, true});
   EXPECT_EQ(pacer.rest_ends(start + 1ms), LocalTime::never());
-  pacer.note(start + 2ms, 1, true);
+  pacer.note({start + 2ms, 1, true});
   EXPECT_EQ(pacer.rest_ends(start + 2ms), start + 3ms);
-  pacer.note(start + 3ms, 1, true);
-  pacer.note(start + 4ms, 1, true);
+  pacer.note({start + 3ms, 1, true});
+  pacer.note({start + 4ms, 1, true});
   EXPECT_EQ(pacer.rest_ends(start + 4ms), LocalTime::never()) << "that rest gathered too few";
+}
+
+TEST(APacerWithLatencyToSpare, RestsForAThirdOfItAgainAndAgainUntilARestGathersNothing) {
+  Pacer pacer(10ms, Pacer::Reader::none);
+  pacer.note({kNow, 1});
+  EXPECT_EQ(pacer.rest_ends(kNow), kNow + 2ms);
+  pacer.note({.now = kNow + 2ms, .packets = 4, .has_rested = true});
+  EXPECT_EQ(pacer.rest_ends(kNow + 2ms), kNow + 4ms);
+  pacer.note({.now = kNow + 4ms, .has_rested = true});
+  EXPECT_EQ(pacer.rest_ends(kNow + 4ms), LocalTime::never());
+}
+
+TEST(APacerWithLatencyToSpare, RestsNotWhilePacketsWait) {
+  Pacer pacer(10ms, Pacer::Reader::none);
+  pacer.note({.now = kNow, .packets = 512, .is_drained = false, .has_rested = true});
+  EXPECT_EQ(pacer.rest_ends(kNow), LocalTime::never());
+}
+
+TEST(APacerWithLatencyToSpare, TakesNoneOfItFromAProgramOrASoundCard) {
+  for (const auto reader : {Pacer::Reader::program, Pacer::Reader::sound_card}) {
+    Pacer pacer(30ms, reader);
+    pacer.note({kNow, 2});
+    EXPECT_EQ(pacer.rest_ends(kNow), LocalTime::never());
+  }
+}
+
+TEST(APacerWithLatencyToSpare, TakesHalfOfWhatItsSlowestStreamLeavesUntilThatHasRecovered) {
+  Pacer pacer(30ms, Pacer::Reader::none);
+  pacer.note({.now = kNow, .packets = 2, .least_margin = 3ms});
+  EXPECT_EQ(pacer.rest_ends(kNow), kNow + 1500us);
+  pacer.note({.now = kNow + 1ms, .packets = 2, .least_margin = 28ms});
+  EXPECT_EQ(pacer.rest_ends(kNow + 1ms), kNow + 2500us) << "this turn had no packet of the slow stream";
+  pacer.note({.now = kNow + 2ms, .packets = 2, .least_margin = 1ms});
+  EXPECT_EQ(pacer.rest_ends(kNow + 2ms), LocalTime::never());
+  for (LocalTime now = kNow + 3ms; now <= kNow + 50ms; now += 1ms)
+    pacer.note({.now = now, .packets = 2, .least_margin = 28ms});
+  EXPECT_EQ(pacer.rest_ends(kNow + 50ms), kNow + 58ms);
+}
+
+TEST(APacerWithLatencyToSpare, NeverForgetsAStreamThatStaysSlow) {
+  Pacer pacer(30ms, Pacer::Reader::none);
+  for (int turn = 0; turn < 200; ++turn) {
+    const LocalTime now = kNow + turn * 1ms;
+    pacer.note({.now = now, .packets = 2, .least_margin = turn % 3 == 0 ? 1ms + turn * 1ns : 28ms});
+    EXPECT_EQ(pacer.rest_ends(now), LocalTime::never()) << turn;
+  }
 }
 
 }  // namespace
