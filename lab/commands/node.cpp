@@ -12,12 +12,13 @@
 namespace corvane::cli {
 namespace {
 
-/// If any WAV file cannot be read, all are taken out of `show`, and the node reads its own.
-std::unique_ptr<const recording::KnownContent> load_test_signal(show::Show& show) {
+/// If any WAV file cannot be read, all are left out of `changed`, and the node reads its own.
+std::unique_ptr<const recording::KnownContent> load_test_signal(const show::Show& show,
+                                                                std::optional<show::Show>& changed) {
   Result<physics::Sources> sources = physics::Sources::load(show);
   if (!sources) {
-    for (show::Stream& stream : show.streams) stream.wav.clear();
-    sources = physics::Sources::load(show);
+    for (show::Stream& stream : changed.emplace(show).streams) stream.wav.clear();
+    sources = physics::Sources::load(*changed);
   }
   return std::make_unique<physics::Sources>(std::move(sources).value());
 }

@@ -56,6 +56,8 @@ Result<> NativePlant::prepare(std::optional<RunClock> clock) {
     ProbeChannel::Header& header = channel->header();
     header.node = id;
     header.network = is_host(show.nodes[id].role) ? connection_of(id).network : -1;
+    header.priority = parts_.cores.places[id].priority;
+    for (const os::Core core : parts_.cores.places[id].cores) header.cores.set(static_cast<std::size_t>(core));
     header.wants_samples = std::ranges::count(options.listen, id) > 0;
     header.power_up.file = parts_.scenario.inventory.first_file_with(id, show);
     ids_.push_back(id);
@@ -65,12 +67,22 @@ Result<> NativePlant::prepare(std::optional<RunClock> clock) {
   }
 
   clock_ = clock.value_or(RunClock{native::machine_now() + kTimeToBegin});
-  const SharedRun run{show,        parts_.scenario.inventory, options.seed, clock_.epoch, is_modelled_, options.pcap,
-                      parts_.cores};
-  return SharedMemory::holding(rig::snapshot_of(run)).map([&](SharedMemory&& memory) {
-    for (const Node& node : nodes_) node.channel.header().run = memory.descriptor();
-    shared_ = std::move(memory);
-  });
+  SharedRun run{show, parts_.scenario.inventory, options.seed, clock_.epoch, is_modelled_, options.pcap};
+  Result<SharedMemory> whole = SharedMemory::holding(rig::snapshot_of(run));
+  if (!whole) return tl::unexpected(whole.error());
+  // A box needs only the numbers of the nodes and the streams.
+  run.hardware.routes.clear();
+  run.hardware.links.clear();
+  run.inventory = {};
+  Result<SharedMemory> for_boxes = SharedMemory::holding(rig::snapshot_of(run));
+  if (!for_boxes) return tl::unexpected(for_boxes.error());
+  for (const NodeId id : ids_) {
+    const bool is_box = show.nodes[id].role == Role::device || show.nodes[id].role == Role::grandmaster;
+    channel(id).header().run = (is_box ? for_boxes : whole)->descriptor();
+  }
+  shared_.push_back(std::move(*whole));
+  shared_.push_back(std::move(*for_boxes));
+  return {};
 }
 
 std::filesystem::path NativePlant::show_file(std::size_t position) const {
@@ -214,7 +226,7 @@ Result<> NativePlant::start(NodeId id, const std::vector<std::string>& words, st
   const CorePlan::Place place = parts_.cores.place_to_boot(parts_.show, id);
   const Descriptor log(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
   if (!log) return refused("write " + path.string());
-  if (!program) inherited.push_back(shared_->descriptor());
+  if (!program) inherited.push_back(channel(id).header().run);
   Result<rig::Child> child = rig::Child::start(
       words, inherited, rig::Child::Layout::random, program,
       {.output = log.number(), .network = network, .priority = std::min(place.priority, kLowestRealTime)});

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "installed/core_plan.hpp"
 #include "installed/probe_channel.hpp"
 #include "installed/run_clock.hpp"
 #include "rig/child.hpp"
@@ -124,7 +125,7 @@ class NativePlant : public worlds::Plant, public rig::RunningPlant {
   Parts parts_;
   bool is_modelled_;
   RunClock clock_;
-  std::optional<SharedMemory> shared_;
+  std::vector<SharedMemory> shared_;
   std::vector<Blob> foreign_disks_;
   std::vector<NodeId> ids_;
   std::deque<Node> nodes_;

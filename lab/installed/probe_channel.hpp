@@ -1,11 +1,14 @@
 // The shared memory between the launcher and one node or switch. It serves all its boots, so a SIGKILL loses no record.
 #pragma once
 
+#include <sched.h>
+
 #include <atomic>
+#include <bitset>
 
 #include "assembly/controller_services.hpp"
-#include "installed/core_plan.hpp"
 #include "native/node_log.hpp"
+#include "os/scheduling.hpp"
 #include "os/shared_memory.hpp"
 #include "physics/orders.hpp"
 #include "rig/ring.hpp"
@@ -21,7 +24,6 @@ struct SharedRun {
   TrueTime epoch;            ///< the machine_now() at which the run began, and show time was `hardware.start`
   bool is_modelled = false;  ///< crystals, stamps and references are the laboratory's, and not the machine's
   std::vector<LinkId> pcap;
-  CorePlan cores;
 };
 
 /// `node` is the channel's own, or in a switch's channel a host whose cable ends there.
@@ -51,6 +53,8 @@ class ProbeChannel {
     int run = -1;      ///< the descriptor of shared memory with the SharedRun
     int network = -1;  ///< and of the node's network namespace, if it has one
     bool wants_samples = false;
+    std::bitset<CPU_SETSIZE> cores;  ///< for a host that has booted
+    os::Priority priority{};         ///< likewise
     physics::PowerUp power_up;
     assembly::DiskFate store;  ///< of a controller
 

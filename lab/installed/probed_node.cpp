@@ -3,6 +3,7 @@
 #include <sched.h>
 #include <sys/prctl.h>
 
+#include "installed/core_plan.hpp"
 #include "installed/modelled_hardware.hpp"
 #include "native/host_clock.hpp"
 #include "rig/record_ring.hpp"
@@ -22,7 +23,6 @@ class ChannelProbe final : public native::Probe {
         modelled_(run.is_modelled ? std::make_unique<ModelledHardware>(run, header_.node, header_.power_up) : nullptr),
         hardware_{std::move(run.hardware), header_.node},
         inventory_(std::move(run.inventory)),
-        place_(std::move(run.cores.places[header_.node])),
         orders_(channel.orders()),
         names_(channel.names()) {
     for (std::size_t thread = 0; thread < native::kMostThreads; ++thread)
@@ -41,7 +41,7 @@ class ChannelProbe final : public native::Probe {
   }
 
   void before_turn(platform::Panel& panel) override {
-    if (place_) take_place();
+    if (!std::exchange(has_place_, true)) take_place();
     const TrueTime now = native::machine_now();
     header_.turned.store(now, std::memory_order_relaxed);
     orders_.read([&](Bytes message) {
@@ -56,9 +56,12 @@ class ChannelProbe final : public native::Probe {
  private:
   /// The first turn is on the process's own thread, to which a rack's service gives its priority.
   void take_place() {
-    const CorePlan::Place place = *std::exchange(place_, std::nullopt);
-    header_.real_time = place.priority != os::Priority::ordinary && os::set_priority(place.priority);
-    os::keep_to(place.cores);
+    std::vector<os::Core> cores;
+    for (os::Core core = 0; core < CPU_SETSIZE; ++core) {
+      if (header_.cores[static_cast<std::size_t>(core)]) cores.push_back(core);
+    }
+    header_.real_time = header_.priority != os::Priority::ordinary && os::set_priority(header_.priority);
+    os::keep_to(cores);
   }
 
   void tell_names() {
@@ -71,7 +74,7 @@ class ChannelProbe final : public native::Probe {
   std::unique_ptr<ModelledHardware> modelled_;
   native::OwnShow hardware_;
   show::Inventory inventory_;
-  std::optional<CorePlan::Place> place_;  ///< until the node has taken it
+  bool has_place_ = false;
   rig::Ring orders_;
   rig::Ring names_;
   std::vector<rig::RecordWriter> records_;

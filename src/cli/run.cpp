@@ -113,8 +113,10 @@ Action declare_absent(CLI::App& options) {
   };
 }
 
-std::vector<Command> commands_with(const LaboratoryCommands& laboratory) {
-  std::vector<Command> commands = kCommands;
+/// Only the one that is `named`, if any is. To declare them all takes an eighth of a device's start.
+std::vector<Command> commands_with(const LaboratoryCommands& laboratory, std::string_view named) {
+  const auto chosen = std::ranges::find(kCommands, named, &Command::name);
+  std::vector<Command> commands = chosen == kCommands.end() ? kCommands : std::vector{*chosen};
   for (Command& command : commands) {
     if (const auto supplied = laboratory.find(command.name); supplied != laboratory.end())
       command.declare = supplied->second;
@@ -129,7 +131,7 @@ int run(int argc, char** argv, const LaboratoryCommands& laboratory) {
   if (laboratory.empty() && argc > 1) hand_over_to_laboratory(argv);
   exit_plainly_if_output_fails();
   CLI::App app{"Live audio and video over two networks, in step to the sample.", "corvane"};
-  const Action chosen = declare_commands(app, commands_with(laboratory));
+  const Action chosen = declare_commands(app, commands_with(laboratory, argc > 1 ? argv[1] : ""));
   app.set_version_flag("--version", "corvane " CORVANE_VERSION);
   add_examples(app);
   try {

@@ -15,6 +15,30 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentStream, name, key, format)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentHeader, show_name, show_uid, latency, stock_election, node, nodes, streams,
                                    stream_names, boot_id, booted, booted_calendar, previous_end, carried)
 
+namespace {
+
+std::string text_of(const nlohmann::json& value) {
+  return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+/// The lists go out one entry at a time. As one tree, a big show's would take a megabyte that the node never gave back.
+void write_json(SegmentHeader header, std::ostream& out) {
+  const auto write_list = [&](const char* name, const auto& list) {
+    out << '"' << name << "\":[";
+    for (const auto& entry : list) out << (&entry == list.data() ? "" : ",") << text_of(entry);
+    out << "],";
+  };
+  out << '{';
+  write_list("nodes", std::exchange(header.nodes, {}));
+  write_list("streams", std::exchange(header.streams, {}));
+  nlohmann::json rest = header;
+  rest.erase("nodes");
+  rest.erase("streams");
+  out << text_of(rest).substr(1) << std::endl;
+}
+
+}  // namespace
+
 StreamId key_of(const media::Stream& stream) {
   return media::is_foreign(stream.id) ? stream.id : media::ssrc_of(stream) | media::kForeignBit;
 }
@@ -22,7 +46,7 @@ StreamId key_of(const media::Stream& stream) {
 Result<> save(const SegmentHeader& header, const std::filesystem::path& file) {
   const std::filesystem::path draft = file.string() + ".new";
   std::ofstream out(draft);
-  out << nlohmann::json(header).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) << std::endl;
+  write_json(header, out);
   std::error_code error;
   if (out) std::filesystem::rename(draft, file, error);
   if (out && !error) return {};

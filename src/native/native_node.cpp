@@ -78,8 +78,9 @@ Result<> run_as(const assembly::Boot& boot, const OwnShow& own, const Options& o
       NodeNetwork::open({options.interfaces, show.nodes[node].addresses, options.sockets,
                          options.probe ? options.probe->port_stamps() : nullptr});
   if (!network) return tl::unexpected(network.error());
-  show::Show loaded = show;
-  const auto known = options.load_known_content ? options.load_known_content(loaded) : nullptr;
+  std::optional<show::Show> changed;
+  const auto known = options.load_known_content ? options.load_known_content(show, changed) : nullptr;
+  const show::Show& loaded = changed ? *changed : show;
   const Result<std::unique_ptr<assembly::ControllerServices>> services = open_services(boot, numbered, options);
   if (!services) return tl::unexpected(services.error());
   Result<std::unique_ptr<SoundCard>> sound_card = nullptr;

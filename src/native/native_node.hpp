@@ -49,8 +49,10 @@ struct Options {
   std::optional<std::filesystem::path> record;  ///< the folder for takes
   ProgramPorts* program = nullptr;              ///< of the program that runs it through libcorvane, or of its recorder
   TakeRecorder* recorder = nullptr;             ///< set by run_node()
-  /// Set by the laboratory, to attach its test signal. It takes out of the show any WAV files that it does not supply.
-  std::function<std::unique_ptr<const recording::KnownContent>(show::Show&)> load_known_content;
+  /// Set by the laboratory, to attach its test signal. If it does not supply the show's WAV files, it also
+  /// gives the show without them.
+  std::function<std::unique_ptr<const recording::KnownContent>(const show::Show&, std::optional<show::Show>&)>
+      load_known_content;
 
   bool owns_process() const { return program == nullptr || recorder != nullptr; }
 };

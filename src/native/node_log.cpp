@@ -19,18 +19,17 @@ constexpr Duration kQuietDrainInterval = 80ms;
 constexpr std::size_t kFewRecords = 200;
 constexpr Duration kReportInterval = 1s;
 
-/// A tenth of a second or more. With packets, a lane has a record for each, and two more for each channel that is
-/// listened to. Without, it has at most a few for each route in each sweep.
-std::size_t room_for(const show::Node& node, Duration latency, std::size_t thread, bool with_packets) {
-  if (thread == 0) return node.role == show::Role::controller ? 16'384 : 2048 + 2U * node.outputs;
-  // A standby writes only through the first lane's stalls, which are short.
-  const std::size_t outputs = thread == 1 ? node.outputs : node.outputs / 4;
-  if (!with_packets) return 1024 + 100 * outputs;
-  // After a stall of the whole process, either lane may play a latency's packets at once. The shortest packets give
-  // each output 16 records in a millisecond.
-  constexpr std::size_t kLongestBacklog = 800'000;
-  const std::size_t backlog = std::min(kLongestBacklog, 16 * static_cast<std::size_t>(latency / 1ms) * node.outputs);
-  return 16'384 + std::max(1'500 * outputs, backlog);
+/// A lane's queue grows with its traffic up to this.
+constexpr std::size_t kLongestBacklog = 800'000;
+
+/// A lane writes a record for each packet that the node sends. The show may give it more streams as it runs.
+std::size_t room_to_send(const show::Show& show, NodeId node) {
+  constexpr std::size_t kRoomForPictures = 16'384;
+  const auto sends_pictures = [&](const show::Stream& it) {
+    return it.sender == node && std::holds_alternative<media::VideoFormat>(it.media.format);
+  };
+  if (show.nodes[node].displays > 0 || std::ranges::any_of(show.streams, sends_pictures)) return kRoomForPictures;
+  return 2048 + 128 * static_cast<std::size_t>(std::ranges::count(show.streams, node, &show::Stream::sender));
 }
 
 template <class Choice>
@@ -68,6 +67,22 @@ std::string_view reason_for(media::GapCause cause) {
 
 }  // namespace
 
+// A tenth of a second or more. With packets, a lane has a record for each, and two more for each channel that is
+// listened to. Without, it has at most a few for each route in each sweep.
+std::size_t NodeLog::room_for(std::size_t thread) const {
+  if (thread == 0) return node_.role == show::Role::controller ? 16'384 : 2048 + 2U * node_.outputs;
+  // A standby writes only through the first lane's stalls, which are short.
+  const std::size_t outputs = thread == 1 ? node_.outputs : node_.outputs / 4;
+  if (!wants_packets_) return 1024 + 100 * outputs;
+  // After a stall of the whole process, either lane may play a latency's packets at once. The shortest packets give
+  // each output 8 records in a millisecond, or 16 with its samples.
+  const std::size_t per_ms = wants_samples_ ? 16 : 8;
+  const auto latency_ms = static_cast<std::size_t>(latency_.load() / 1ms);
+  const std::size_t backlog = std::min(kLongestBacklog, per_ms * latency_ms * node_.outputs);
+  return wants_samples_ ? 16'384 + std::max(1'500 * outputs, backlog)
+                        : room_to_send_ + std::max(128 * outputs, backlog);
+}
+
 NodeLog::NodeLog(const show::Show& show, NodeId node, std::size_t threads,
                  std::vector<std::unique_ptr<evidence::Sink>> sinks)
     : show_(show),
@@ -75,10 +90,12 @@ NodeLog::NodeLog(const show::Show& show, NodeId node, std::size_t threads,
       latency_(show::latency_of(show, node_)),
       sinks_(std::move(sinks)),
       wants_packets_(!sinks_.empty() || spdlog::should_log(spdlog::level::debug)),
+      wants_samples_(std::ranges::any_of(
+          sinks_, [](const auto& sink) { return dynamic_cast<EvidenceKeeper*>(sink.get()) == nullptr; })),
+      room_to_send_(room_to_send(show, node)),
       merger_(threads),
       fired_(show.nodes[node].outputs) {
-  for (std::size_t thread = 0; thread < threads; ++thread)
-    inputs_.emplace_back(room_for(node_, latency_, thread, wants_packets_));
+  for (std::size_t thread = 0; thread < threads; ++thread) inputs_.emplace_back(room_for(thread));
   LogTime::set_time_zone(show.timing.time_zone_minutes);
   thread_ = std::jthread([this](const std::stop_token& stop) {
     bool is_quiet = false;
@@ -141,8 +158,11 @@ std::string NodeLog::stream_name(StreamId stream) {
 std::size_t NodeLog::drain(bool is_last) {
   std::size_t taken = 0;
   for (std::size_t thread = 0; thread < inputs_.size(); ++thread) {
-    taken += inputs_[thread].pass_on(merger_.input(thread));
-    inputs_[thread].make_room(room_for(node_, latency_, thread, wants_packets_));
+    Input& input = inputs_[thread];
+    const std::size_t records = input.pass_on(merger_.input(thread));
+    const std::size_t grown = records > input.room / 2 ? std::min(2 * input.room, kLongestBacklog) : 0;
+    input.make_room(std::max(room_for(thread), grown));
+    taken += records;
   }
   merger_.release(*this, is_last);
   return taken;

@@ -61,6 +61,7 @@ class NodeLog final : private evidence::Sink {
 
   void write(const evidence::Record& record) override;
   std::string stream_name(StreamId stream);
+  std::size_t room_for(std::size_t thread) const;
   std::size_t drain(bool is_last);
   void tell(const evidence::Record& record);
   void tell_start(const evidence::RouteStarted& route);
@@ -73,6 +74,8 @@ class NodeLog final : private evidence::Sink {
   std::atomic<Duration> latency_;
   std::vector<std::unique_ptr<evidence::Sink>> sinks_;
   bool wants_packets_;
+  bool wants_samples_;  ///< a listener or a program may, and the evidence does not
+  std::size_t room_to_send_;
   std::deque<Input> inputs_;
   evidence::RecordMerger merger_;
   bool starts_on_backup_ = false;  ///< the next route to start

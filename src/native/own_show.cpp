@@ -49,6 +49,11 @@ OwnShow own_show(const assembly::Boot& boot, const std::optional<control::NodeSe
   show::Show& show = own.show;
   own.node = show::find_box(show, boot.name).value_or(show.nodes.size());
   if (own.node == show.nodes.size()) show.nodes.push_back({.name = boot.name, .role = boot.role});
+  if (boot.role != show::Role::controller) {
+    // A big show's other routes would take more memory than all that the node plays.
+    std::erase_if(show.routes, [&](const show::Route& route) { return route.receiver != own.node; });
+    show.routes.shrink_to_fit();
+  }
   if (!settings || settings->show.version == 0) return own;
 
   show.latency = settings->latency;
