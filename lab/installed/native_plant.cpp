@@ -125,12 +125,13 @@ Result<> NativePlant::write_show_files() const {
 // A controller's key file stays as the crew has edited it, and only a spare changes the name on a box.
 Result<> NativePlant::give_keys(NodeId node) {
   const assembly::Boot boot = boot_of(node);
-  if (std::exchange(nodes_[node].keyed_as, boot.name) == boot.name || !needs_process(node)) return {};
-  return write_keys(node, worlds::keys_given_to(boot, parts_.options.keys));
-}
-
-Result<> NativePlant::write_keys(NodeId node, const control::Keyring& keys) const {
-  return keys.is_secret() ? os::write_key_file(file_of(node, "key"), keys) : Result<>{};
+  const bool has_them = std::exchange(nodes_[node].keyed_as, boot.name) == boot.name;
+  if (has_them || !needs_process(node) || !parts_.options.keys.is_secret()) return {};
+  // No process reads the file just now, and to sync one for each node would take seconds.
+  const std::string text = os::text_of(worlds::keys_given_to(boot, parts_.options.keys));
+  const Descriptor file(open(file_of(node, "key").c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  if (file && write(file.number(), text.data(), text.size()) == std::ssize(text)) return {};
+  return refused("write " + file_of(node, "key").string());
 }
 
 // ---- Power
@@ -259,8 +260,10 @@ void NativePlant::set_frozen(NodeId id, bool frozen) {
 
 void NativePlant::order_host(NodeId id, const physics::Order& order) {
   const control::Keyring& keys = parts_.options.keys;
-  if (const auto* edit = std::get_if<physics::EditKeys>(&order))
-    return report(id, write_keys(id, physics::edited(keys, keys.newest().number, *edit)));
+  if (const auto* edit = std::get_if<physics::EditKeys>(&order)) {
+    if (!keys.is_secret()) return;
+    return report(id, os::write_key_file(file_of(id, "key"), physics::edited(keys, keys.newest().number, *edit)));
+  }
   if (is_modelled_ || std::holds_alternative<platform::Press>(order)) return send(id, id, order);
   report(id, fail("it was given a fault that needs modelled hardware"));
 }

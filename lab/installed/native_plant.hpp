@@ -117,7 +117,6 @@ class NativePlant : public worlds::Plant, public rig::RunningPlant {
   Result<> start_host(NodeId node);
   Result<> prepare_disk(NodeId node, const assembly::DiskFate& fate);
   Result<> give_keys(NodeId node);
-  Result<> write_keys(NodeId node, const control::Keyring& keys) const;
   void count_switch_time(NodeId node);
   std::filesystem::path log_of(NodeId node) const;
   std::filesystem::path show_file(std::size_t position) const;
