@@ -45,8 +45,8 @@ event = [
 ]
 """
 
-# The other tests' plants have no keys.
-WITH_KEYS = ("env", "-u", "CORVANE_INSECURE")
+# The other tests' plants have no keys, and every device votes.
+WITH_DEFAULTS = ("env", "-u", "CORVANE_INSECURE", "-u", "CORVANE_VOTERS")
 
 
 def records(run, node, word):
@@ -56,7 +56,7 @@ def records(run, node, word):
 
 def on_the_fake_clock(folder, show, scenario, *options):
     with open_pace("deadlines", folder) as pace:
-        return rehearse(folder, show, scenario, "--installed", *options, prefix=(*WITH_KEYS, *pace.prefix))
+        return rehearse(folder, show, scenario, "--installed", *options, prefix=(*WITH_DEFAULTS, *pace.prefix))
 
 
 def gain_ppm(run, node, begin_s, end_s):
@@ -71,7 +71,7 @@ def night(request, tmp_path_factory):
     folder = tmp_path_factory.mktemp("installed")
     with open_pace(request.param, folder) as pace:
         options = "--installed", "--listen", "array", "--pcap", "array.red"
-        return rehearse(folder, SHOW, NIGHT, *options, prefix=(*WITH_KEYS, *pace.prefix))
+        return rehearse(folder, SHOW, NIGHT, *options, prefix=(*WITH_DEFAULTS, *pace.prefix))
 
 
 def test_a_night_of_faults_keeps_all_ten_promises(night):
@@ -162,7 +162,7 @@ def test_a_device_whose_every_stamp_is_bad_gives_up_its_lock_and_takes_it_again(
 def test_racks_read_the_crews_own_file_with_the_latency_of_the_run(tmp_path):
     show = "# the crew's comment\n" + SHOW.replace(f', wav = "{RIFF}"', "")
     for options, is_own in ((), True), (("--narrow",), False):
-        run = rehearse(tmp_path, show, 'duration = "1ms"', "--installed", "--latency-ms", "70", *options)
+        run = rehearse(tmp_path, show, 'duration = "1ms"', "--installed", "--latency-ms", "70", *options, prefix=WITH_DEFAULTS)
         file = run.out / "disks" / "show-0.toml"
         assert ("the crew's comment" in file.read_text()) == is_own
         assert 'latency = "70ms"' in corvane("plan", file, "--listed").stdout
@@ -175,7 +175,7 @@ def test_an_option_of_another_world_is_refused(tmp_path, other):
 
 
 def installed_plant(*arguments):
-    return running(*arguments, under=WITH_KEYS, rig=("--installed", "--latency-ms", str(CONTENT.latency_ms)))
+    return running(*arguments, under=WITH_DEFAULTS, rig=("--installed", "--latency-ms", str(CONTENT.latency_ms)))
 
 
 def wait_until_it_plays(plant, receiver):
