@@ -31,6 +31,9 @@ Three gaps in the tests are closed too. Another show's route, and a blank table'
 | 1700300049 | The checker | The checker. It moved a sender's whole run of captured packets by the renumbering at the run's end, 2 s after the packets in question | Each part of a run is placed by the counts of its own time |
 | 730000136 | The swarm | The swarm. Its crew removed the last voter | It leaves one |
 
+The fix for 1700300049 also mended 900008991 and 1404400239. In each, the checker had asked for the packet just before a restarted sender's first.
+With the narrowed rules, 400 fresh nights of `--mixed --outputs --restores --armed` from 810000000 had no wrong one, and two late ones that those rules do not touch.
+
 For 640005387 the other option was to date the 11 ms before a power cut from the route's start. That would have eased the promise, where one line of the product keeps it.
 
 ## False alarms

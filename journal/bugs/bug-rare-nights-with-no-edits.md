@@ -43,7 +43,7 @@ The harsh one, 1700200140, is a marked echo of 34 µs. Its first 8 s break `alig
 |---|---|
 | 6100200: `gaps`, the checker's fault | The route begins 2 ms after its rack first has a time, and reports all its silence. That time is 0.23 s ahead, which probably misleads the checker. |
 | 31410281, 99210063, 99501056: a reported gap at a start | [The wait of 675 ms](bug-rare-nights-of-a-stock-election.md). In the first two, one end was renumbered 11 and 304 ms before the other first had a time. |
-| 1404400239, 1503100421: one packet, reported | In the first the packet began 0.5 ms before its sender had any time, so the checker should not ask for it. In the second it probably came 3 ms before the display had any. |
+| 1404400239, 1503100421: one packet, reported | In the first the packet began 0.5 ms before its sender had any time, and the checker [no longer asks for it](../narrowing-the-checker.md). In the second it probably came 3 ms before the display had any. |
 | 32, and now 63, which is 1700200140's first 8 s with that seed: an echo of 57 µs, marked | Each host loses a third of its frames on one network, and a grandmaster behind jitter leads with a poor time. The nodes that still have a good time from before follow nobody, and the rest follow the poor one. It breaks `align` on about one seed in 15. |
 | 1300100108: holdover for 3 s | No controller has been heard and a switch is off, so the plant locks only while it hears a host of that switch. The lock comes and goes while that host's cables lose a quarter of their messages. |
 

@@ -183,7 +183,7 @@ def test_no_promise_breaks_when_two_times_meet(meeting, first, seeds):
     assert_all_hold(first, seeds, "--meet", meeting)
 
 
-@pytest.mark.parametrize("seed", [31420662, 1300100108, 61230060, 99210173])
+@pytest.mark.parametrize("seed", [31420662, 1300100108, 61230060, 99210173, 1404400239])
 def test_a_saved_night_that_once_failed_holds(tmp_path, monkeypatch, seed):
     monkeypatch.delenv("CORVANE_VOTERS", raising=False)
     night = REPOSITORY / "tests" / "cases" / "once-failed" / str(seed)
