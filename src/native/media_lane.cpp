@@ -52,6 +52,8 @@ MediaLane::MediaLane(const Parts& parts, const ThreadRecords& records)
 
 void MediaLane::set_standby(MediaLane& standby) {
   standby_ = &standby;
+  // A sound card or a program brings work at times of its own, so the standby then takes every turn.
+  tells_standby_ = sound_card_ == nullptr && ports_ == nullptr;
   standby.is_standby_ = true;
   standby.sound_card_ = nullptr;
 }
@@ -95,13 +97,13 @@ void MediaLane::mark_progress_if_stopped() {
 void MediaLane::serve() {
   is_serving_ = true;
   task_ = given_;
-  if (task_ != nullptr) take_turn(wait());
+  if (task_ != nullptr) is_standby_ ? stand_by() : take_turn(wait());
   is_serving_.store(false, std::memory_order_release);
   if (task_ != nullptr) return;
   pollfd event = wake_.to_watch();
   wait_for({&event, 1}, kLongestSleep);
   wake_.clear();
-  due_ = {};
+  due_ = turn_due_ = {};
 }
 
 /// Media is never left waiting as a sound card's period is about to begin.
@@ -116,14 +118,41 @@ LocalTime MediaLane::end_of_rest() const {
 bool MediaLane::wait() {
   pacer_.set_latency(status_recorder_.latency());
   const LocalTime rest_ends = end_of_rest();
-  const bool resting = is_standby_ || rest_ends != LocalTime::never();
+  const bool resting = rest_ends != LocalTime::never();
+  const LocalTime wakes_at = std::min({due_, rest_ends, now() + kLongestSleep});
+  if (tells_standby_) standby_->schedule_.note_sleep(now(), wakes_at, resting && pacer_.is_leisurely());
   watched_.assign(1, wake_.to_watch());
-  TrueTime until = witness_.now() + (std::min({due_, rest_ends, now() + kLongestSleep}) - now());
+  TrueTime until = witness_.now() + (wakes_at - now());
   for (const Leg leg : kLegs) {
     if (!resting) until = std::min(until, legs_[leg]->watch(watched_));
   }
   wait_for(watched_, until - machine_now());
   return resting;
+}
+
+// Most looks find the first lane on time, and leave the engine alone.
+void MediaLane::stand_by() {
+  watched_.assign(1, wake_.to_watch());
+  wait_for(watched_, std::min(due_ - now(), kLongestSleep) - (machine_now() - witness_.now()));
+  witness_.move_to(machine_now());
+  if (watched_.front().revents != 0 || now() >= turn_due_ || is_first_lane_overdue()) {
+    take_turn(true);
+    look_interval_ = std::min(due_ - now(), kLongestSleep);
+    turn_due_ = look_interval_ > 0ns ? now() + kLongestSleep : now();
+    return;
+  }
+  due_ = std::max(now() + look_interval_, schedule_.next_look());
+  records_.mark_progress(witness_.now());
+}
+
+bool MediaLane::is_first_lane_overdue() {
+  TrueTime oldest = TrueTime::never();
+  for (const Leg leg : kLegs) {
+    const std::optional<TrueTime> left = legs_[leg]->oldest_left_by_first_lane();
+    if (!left) return true;
+    oldest = std::min(oldest, *left);
+  }
+  return schedule_.is_overdue(now(), oldest <= witness_.now());
 }
 
 void MediaLane::take_turn(bool has_rested) {

@@ -9,6 +9,7 @@
 #include "native/stream_inputs.hpp"
 #include "native/thread_records.hpp"
 #include "native/wake_event.hpp"
+#include "platform/lane_schedule.hpp"
 #include "platform/media_thread.hpp"
 #include "recording/status_recorder.hpp"
 
@@ -75,6 +76,8 @@ class MediaLane final : public platform::MediaThread,
   void stop_own_task();
   LocalTime end_of_rest() const;
   bool wait();
+  void stand_by();
+  bool is_first_lane_overdue();
   [[gnu::noinline]] void take_turn(bool has_rested);
   void run_task();
   LocalTime now() const { return crystal_.read(witness_.now()); }
@@ -105,6 +108,10 @@ class MediaLane final : public platform::MediaThread,
   LocalTime due_;
   MediaLane* standby_ = nullptr;
   bool is_standby_ = false;
+  bool tells_standby_ = false;        ///< of its schedule
+  platform::LaneSchedule schedule_;   ///< a standby's copy, which the first lane writes
+  Duration look_interval_{};          ///< of a standby, as its engine last asked
+  LocalTime turn_due_;                ///< of a standby, even if it is not needed
   std::uint64_t takeovers_told_ = 0;  ///< by control
   TrueTime takeovers_due_;
   bool has_unrun_batch_ = false;

@@ -3,6 +3,7 @@
 
 #include <poll.h>
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -54,8 +55,12 @@ class MediaLeg {
   /// Reads one batch at most from each of its sources. `polled` may hold other descriptors than this leg's, or none.
   virtual Haul collect(std::span<const pollfd> polled, Taker& taker) = 0;
 
-  /// The same for a standby lane, which never calls watch().
+  /// The same for a standby lane, which never calls watch(). It may leave out what the first lane has finished with.
   virtual Haul collect_as_standby(Taker& taker) = 0;
+
+  /// For a standby lane: when the oldest packet arrived that the first lane has yet to finish with, or never().
+  /// Empty if the leg cannot tell, and so must be collected from in any case.
+  virtual std::optional<TrueTime> oldest_left_by_first_lane() { return std::nullopt; }
 
   /// See platform::MediaPlatform.
   virtual void send(const wire::Datagram& datagram, bool is_of_a_burst) = 0;

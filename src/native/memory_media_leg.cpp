@@ -34,7 +34,20 @@ Haul MemoryMediaLeg::collect(std::span<const pollfd> polled, Taker& taker) {
 
 Haul MemoryMediaLeg::collect_as_standby(Taker& taker) {
   ports::MemoryLink* link = links_.get().link.get();
-  return link == nullptr ? Haul{} : read(link->second_media_reader(), taker);
+  if (link == nullptr) return {};
+  ports::FrameReader& reader = link->second_media_reader();
+  reader.skip_committed();
+  reader.commit();  // so that a first lane which wakes up does not free what this one is reading
+  return read(reader, taker);
+}
+
+std::optional<TrueTime> MemoryMediaLeg::oldest_left_by_first_lane() {
+  ports::MemoryLink* link = links_.get().link.get();
+  if (link == nullptr) return TrueTime::never();
+  ports::FrameReader& reader = link->second_media_reader();
+  reader.let_go();
+  reader.skip_committed();
+  return reader.next_time();
 }
 
 Haul MemoryMediaLeg::read(ports::FrameReader& reader, Taker& taker) {

@@ -33,6 +33,7 @@ class MemoryMediaLeg final : public MediaLeg {
   TrueTime watch(std::vector<pollfd>& watched) override;
   Haul collect(std::span<const pollfd> polled, Taker& taker) override;
   Haul collect_as_standby(Taker& taker) override;
+  std::optional<TrueTime> oldest_left_by_first_lane() override;
   void send(const wire::Datagram& datagram, bool is_of_a_burst) override;
   void flush() override;
 

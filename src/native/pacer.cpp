@@ -1,15 +1,12 @@
 #include "native/pacer.hpp"
 
+#include "platform/lane_schedule.hpp"
+
 namespace corvane::native {
 namespace {
 
-/// A packet, the skew window and the switches take this much of the latency. A rest takes a third of what is left, and
-/// the remainder is for stalls.
-constexpr Duration kSpokenFor = 4ms;
-
 /// Shorter rests would wake a device with one stream more often than its packets do.
 constexpr Duration kShortestRest = 600us;
-constexpr Duration kLongestRest = 8ms;
 
 /// Longer than between two packets of a stream.
 constexpr Duration kMarginWindow = 20ms;
@@ -19,10 +16,10 @@ constexpr std::size_t kBusy = 16;
 }  // namespace
 
 void Pacer::set_latency(Duration latency) {
-  const Duration spare = (latency - kSpokenFor) / 3;
-  const bool takes_spare = reader_ == Reader::none && spare >= kShortestRest;
-  is_leisurely_ = takes_spare || latency >= kLongLatency;
-  tick_ = std::min<Duration>(takes_spare ? spare : latency / 16, is_leisurely_ ? kLongestRest : 2ms);
+  const Duration longest = platform::longest_rest(latency);
+  const bool takes_longest = reader_ == Reader::none && longest >= kShortestRest;
+  is_leisurely_ = takes_longest || latency >= kLongLatency;
+  tick_ = takes_longest ? longest : std::min<Duration>(latency / 16, is_leisurely_ ? longest : 2ms);
 }
 
 // A rest that gathers nothing is the last, since the packets that it missed may come with no time to spare.

@@ -25,6 +25,9 @@ class Pacer {
 
   void set_latency(Duration latency);
 
+  /// Whether packets have time to spare for its rests.
+  bool is_leisurely() const { return is_leisurely_; }
+
   /// What one turn found.
   struct Turn {
     LocalTime now;

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <utility>
 
+#include "platform/lane_schedule.hpp"
+
 namespace corvane::nodes {
 namespace {
 
-constexpr Duration kOverdue = 200us;
+using platform::kOverdue;
 
 /// Work that follows within this belongs to the same takeover.
 constexpr Duration kSameTakeover = 50ms;
@@ -21,8 +23,7 @@ Duration StandbyEngine::interval() const {
 }
 
 void StandbyEngine::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
-  // A busy first lane reads its packets only every sixteenth of the latency.
-  const bool is_overdue = player_.clock().local_now() - arrived > kOverdue + latency_.get() / 16;
+  const bool is_overdue = player_.clock().local_now() - arrived > kOverdue + platform::longest_rest(latency_.get());
   has_covered_ |= player_.on_datagram(leg, datagram, arrived) && is_overdue;
 }
 

@@ -267,6 +267,19 @@ TEST_F(AMemoryLeg, GivesTheStandbyWhatAStalledFirstLaneHasLeft) {
   EXPECT_THAT(collect(first), ElementsAre(Arrival{1, 5}));
 }
 
+TEST_F(AMemoryLeg, SparesTheStandbyAllThatTheFirstLaneHasFinishedWith) {
+  leg.join(kStream, kOther);
+  start_switch();
+  link->out().media.write({5}, frame_of(kOther, kStream, 1));
+  EXPECT_EQ(standby.oldest_left_by_first_lane(), TrueTime{5});
+  collect(first);
+  EXPECT_EQ(standby.oldest_left_by_first_lane(), TrueTime::never());
+  link->out().media.write({6}, frame_of(kOther, kStream, 2));
+  collect(first);
+  link->out().media.write({7}, frame_of(kOther, kStream, 3));
+  EXPECT_THAT(collect(standby), ElementsAre(Arrival{3, 7}));
+}
+
 TEST_F(AMemoryLeg, SendsEachLanesPacketsByARingOfItsOwnAndWakesTheSwitch) {
   start_switch();
   link->media_bell().arm();

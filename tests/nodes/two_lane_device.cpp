@@ -8,7 +8,47 @@ constexpr int kPacketSamples = 48;
 
 media::PacketNumber last_whole_packet(LocalTime at) { return at.ns / 1'000'000 - 1; }
 
+LocalTime first_arrival_after(LocalTime time) {
+  const LocalTime in_this_millisecond = time - Duration{time.ns} % 1ms + TwoLaneDevice::kTick;
+  return in_this_millisecond > time ? in_this_millisecond : in_this_millisecond + 1ms;
+}
+
 }  // namespace
+
+LocalTime TwoLaneDevice::take_turn(std::size_t lane, LocalTime at) {
+  tasks_[lane]->begin_turn(at);
+  for (LocalTime& read = lanes_[lane].read_until; read < at;) deliver(*tasks_[lane], read += kTick);
+  if (lane == 0 && shares_ring_) committed_.set(at);
+  return tasks_[lane]->run();
+}
+
+LocalTime TwoLaneDevice::run_sleeping_lane() {
+  Lane& lane = lanes_[0];
+  const LocalTime at = now();
+  const bool has_packets = first_arrival_after(lane.read_until) <= at;
+  if (lane.is_woken.exchange(false) || at >= lane.due || (has_packets && !is_resting_)) {
+    is_resting_ = has_packets;
+    lane.due = std::min(take_turn(0, at), at + (is_resting_ ? platform::longest_rest(kLatency) : 50ms));
+    schedule_.note_sleep(at, lane.due, false);
+  }
+  return at + kTick;
+}
+
+LocalTime TwoLaneDevice::run_watching_standby() {
+  Lane& lane = lanes_[1];
+  const LocalTime at = now();
+  const bool is_woken = lane.is_woken.exchange(false);
+  if (!is_woken && at < lane.due) return at + kTick;
+  lane.read_until = std::max(lane.read_until, committed_.get());
+  if (is_woken || look_interval_ == 0ns || schedule_.is_overdue(at, first_arrival_after(lane.read_until) <= at)) {
+    const LocalTime due = take_turn(1, at);
+    look_interval_ = due == LocalTime::never() ? 0ns : due - at;
+    lane.due = at + look_interval_;
+  } else {
+    lane.due = std::max(at + look_interval_, schedule_.next_look());
+  }
+  return at + kTick;
+}
 
 void TwoLaneDevice::deliver(platform::MediaTask& task, LocalTime at) const {
   if (Duration{at.ns} % 1ms != kTick) return;

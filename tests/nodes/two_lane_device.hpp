@@ -9,6 +9,7 @@
 
 #include "base/random.hpp"
 #include "nodes/wide_desk.hpp"
+#include "platform/lane_schedule.hpp"
 
 namespace corvane::nodes {
 
@@ -33,11 +34,13 @@ class TwoLaneDevice final : media::ReceiverActions {
   void tick() { ticks_.fetch_add(1, std::memory_order_relaxed); }
   std::uint64_t takeovers() const { return engine_.standby()->takeovers(); }
 
+  /// As on a memory port: the first lane sleeps, and the standby takes only what that has left when it is overdue.
+  void share_one_ring() { shares_ring_ = true; }
+
   LocalTime run_lane(std::size_t lane) {
+    if (shares_ring_) return lane == 0 ? run_sleeping_lane() : run_watching_standby();
     const LocalTime at = now();
-    tasks_[lane]->begin_turn(at);
-    for (LocalTime& read = lanes_[lane].read_until; read < at;) deliver(*tasks_[lane], read += kTick);
-    const LocalTime due = tasks_[lane]->run();
+    const LocalTime due = take_turn(lane, at);
     return lane == 0 || due == LocalTime::never() ? at + kTick : due;
   }
 
@@ -96,6 +99,8 @@ class TwoLaneDevice final : media::ReceiverActions {
 
     TwoLaneDevice& device;
     LocalTime read_until = kNoon;
+    LocalTime due;
+    std::atomic<bool> is_woken = true;
   };
 
   media::Stream heard(StreamId id) const {
@@ -103,6 +108,10 @@ class TwoLaneDevice final : media::ReceiverActions {
     stream.dialect = dialect_;
     return stream;
   }
+  LocalTime run_sleeping_lane();
+  LocalTime run_watching_standby();
+  LocalTime take_turn(std::size_t lane, LocalTime at);
+  void wake_player() override { lanes_[0].is_woken = lanes_[1].is_woken = true; }
   void deliver(platform::MediaTask& task, LocalTime at) const;
   bool play(const media::Block& block);
   bool is_reported(int output, StreamId stream, media::SampleTime stamp) const;
@@ -116,6 +125,12 @@ class TwoLaneDevice final : media::ReceiverActions {
   std::array<Lane, 2> lanes_{Lane(*this), Lane(*this)};
   MediaEngine engine_{kLatency, lanes_[0], *this, media::Threads::two};
   std::array<platform::MediaTask*, 2> tasks_;
+
+  bool shares_ring_ = false;
+  platform::LaneSchedule schedule_;
+  Shared<LocalTime> committed_{kNoon};  ///< by the first lane, which has finished with all that arrived until then
+  bool is_resting_ = false;
+  Duration look_interval_{};
 
   std::mutex records_mutex_;                                          ///< of the next four
   std::array<std::map<media::SampleTime, Sound>, kOutputs> written_;  ///< in time, by when it fires

@@ -44,10 +44,11 @@ std::uint64_t seeds() {
   return asked != nullptr ? std::stoull(asked) : 240;
 }
 
-TEST(SeededLanes, LoseNothingAndKeepEveryCueWhileEitherOneStalls) {
+void expect_no_loss_while_either_stalls(bool shares_ring) {
   for (std::uint64_t seed = 0; seed < seeds(); ++seed) {
     SCOPED_TRACE(seed);
     TwoLaneDevice device(seed);
+    if (shares_ring) device.share_one_ring();
     run(device, seed, {.stalls_one_at_a_time = true, .lead = 2ms});
     const TwoLaneDevice::Verdict verdict = device.judge();
     ASSERT_EQ(verdict.fault, "");
@@ -55,6 +56,12 @@ TEST(SeededLanes, LoseNothingAndKeepEveryCueWhileEitherOneStalls) {
     for (const TwoLaneDevice::Patch& patch : device.patches) ASSERT_EQ(patch.stamp, patch.wanted);
     ASSERT_GT(device.takeovers(), 0u);
   }
+}
+
+TEST(SeededLanes, LoseNothingAndKeepEveryCueWhileEitherOneStalls) { expect_no_loss_while_either_stalls(false); }
+
+TEST(SeededLanes, LoseNothingAndKeepEveryCueWhenTheStandbyWorksOnlyForAnOverdueFirstLane) {
+  expect_no_loss_while_either_stalls(true);
 }
 
 int foreign_samples_lost(Duration calm) {
@@ -74,13 +81,29 @@ TEST(SeededLanes, DISABLED_LoseNothingOfAForeignStreamWhileEitherOneStalls) {
 TEST(SeededLanes, PlayNothingWrongAndCountEveryGapWhileBothAndControlStall) {
   int silent = 0;
   for (std::uint64_t seed = 0; seed < seeds(); ++seed) {
-    TwoLaneDevice device(seed);
-    run(device, seed, {.with_delays = seed % 2 == 0, .lead = -2ms});
-    const TwoLaneDevice::Verdict verdict = device.judge();
-    ASSERT_EQ(verdict.fault, "") << "seed " << seed;
-    silent += verdict.silent;
+    for (const bool shares_ring : {false, true}) {
+      TwoLaneDevice device(seed);
+      if (shares_ring) device.share_one_ring();
+      run(device, seed, {.with_delays = seed % 2 == 0, .lead = -2ms});
+      const TwoLaneDevice::Verdict verdict = device.judge();
+      ASSERT_EQ(verdict.fault, "") << "seed " << seed << (shares_ring ? ", one ring" : "");
+      silent += verdict.silent;
+    }
   }
   EXPECT_GT(silent, 0);
+}
+
+TEST(AStandby, LeavesPacketsToARestingFirstLaneAndLooksAfterEverySecondRest) {
+  platform::LaneSchedule schedule;
+  EXPECT_TRUE(schedule.is_overdue(kNoon, false));
+  schedule.note_sleep(kNoon, kNoon + 2ms, true);
+  EXPECT_FALSE(schedule.is_overdue(kNoon + 2200us, true));
+  EXPECT_TRUE(schedule.is_overdue(kNoon + 2201us, false));
+  EXPECT_EQ(schedule.next_look(), kNoon + 4200us);
+  schedule.note_sleep(kNoon + 2ms, kNoon + 10ms, false);
+  EXPECT_FALSE(schedule.is_overdue(kNoon + 3ms, false));
+  EXPECT_TRUE(schedule.is_overdue(kNoon + 3ms, true));
+  EXPECT_LT(schedule.next_look(), kNoon);
 }
 
 TEST(AStandby, SendsThePacketsThatFollowOneWhoseCaptureWasLost) {
@@ -175,8 +198,9 @@ TEST(AStandby, LeavesWhatItSkipsToBeFilledInForARecorder) {
 }
 
 // For ThreadSanitizer. The host decides the stalls, and any that it chooses must give a right answer.
-TEST(LanesOnThreads, PlayNothingWrongAndCountEveryGap) {
+void expect_no_fault_on_threads(bool shares_ring) {
   TwoLaneDevice device(1);
+  if (shares_ring) device.share_one_ring();
   for (; device.now() < kNoon + 10ms; device.tick()) {
     device.run_control(std::nullopt, true);
     device.run_lane(0);
@@ -199,6 +223,10 @@ TEST(LanesOnThreads, PlayNothingWrongAndCountEveryGap) {
   }
   EXPECT_EQ(device.judge().fault, "");
 }
+
+TEST(LanesOnThreads, PlayNothingWrongAndCountEveryGap) { expect_no_fault_on_threads(false); }
+
+TEST(LanesOnThreads, PlayNothingWrongAndCountEveryGapOfOneRing) { expect_no_fault_on_threads(true); }
 
 }  // namespace
 }  // namespace corvane::nodes
