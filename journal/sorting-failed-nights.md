@@ -59,6 +59,7 @@ Each was traced from its evidence, and each fix has a small test of its own. Eac
 | 741000001 | Product | Two leaders that could not hear each other both had one retry. One had read the keepers and lost them again, so it answered without them, and differently | In a store that has gone back, a retry's outcome waits for the keepers, or for the crew's word that they are off |
 | 743000112 | Product | As 741000001, but the leader that answered alone had the first try, and so saw no retry | A request that is open when its store proves old waits for the keepers too |
 | 743000081 | Product | An old store had three patches queued, which another had refused. A rack with an empty disk took them 30 ms before the leader had read the keepers | A new leader holds the edits that it finds in its store until it has read the keepers, for 1.2 s at most, and ends those that were refused |
+| 744000153 | Product | A queued version was given the streams of earlier entries only as it was sent, by the show of that moment. So a channel that one apply removed and a later one added again stayed in a scene | A version names them as it is queued |
 
 For 710000658 we also considered letting the rack decide, by whether its cue had fired when the apply came. That is a guess too: the cue may have fallen due between the apply and its delivery.
 Our first fix for 730000027 asked what the boxes had run before their files were read, and so excused every refused forced apply. The planted fault found that.

@@ -293,11 +293,10 @@ void Receivers::queue_version(Mirror& mirror, LocalTime now) {
   if ((is_founded_ && outlook.show().id() == show_.digest) ||
       (mirror.device().removed && outlook.show().outputs() == 0))
     return;
-  Streams streams;
-  for (const auto& [key, source] : outlook.sources()) streams.insert(key);
-
   proto::Op op;
-  set_show(op, show_.digest, show_.version, plant_, mirror.device(), streams);
+  set_show(op, show_.digest, show_.version, plant_, mirror.device(), {});
+  // Only now does the plant have the streams as this version has them.
+  name_sources(op, mirror, plant_);
   op.set_file(file_);
   add_precedences_(mirror.device().uid, outlook.show().number(), op);
   if (!has_run(outlook, op)) enqueue(mirror.device().uid, std::move(op), true, now);
@@ -370,7 +369,6 @@ void Receivers::clear_entries(Mirror& mirror, LocalTime now) {
         end(entry.op, ending_of(proto::Receipt::SUPERSEDED, "a later request reached it first"));
       if (const auto refusal = may_be_refused(entry) ? listener_.recorded_refusal(entry.op, now) : std::nullopt)
         end(entry.op, *refusal);
-      if (entry.op.has_show()) name_sources(entry.op, mirror, plant_);
     };
     mirror.clear_next(complete, now);
     if (!was_admitted) claim(mirror);
