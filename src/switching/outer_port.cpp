@@ -17,6 +17,9 @@ constexpr std::int64_t kMostInATurn = 4096;
 /// Time that a port has left unused for longer than this buys it nothing.
 constexpr Duration kLongestCredit = 100ms;
 
+/// Longer than between any two packets of a stream.
+constexpr Duration kLongestPause = 100ms;
+
 constexpr std::size_t kUsualBurst = 64;
 
 }  // namespace
@@ -50,7 +53,10 @@ void OuterPort::receive(TrueTime now, Intake& intake) {
 
 void OuterPort::arrived(Bytes bytes, TrueTime at) {
   fabric::Frame frame = frames_.copy(bytes);
-  intake_->has_media |= frame.is_media();
+  if (frame.is_media()) {
+    intake_->has_media = true;
+    quiet_from_ = now_ + kLongestPause;
+  }
   // A frame that was not in the ring at the last turn had not been sent by then, whatever its host says.
   const TrueTime ready = host_queue_ ? std::max(at, last_turn_) : at;
   charged_until_ = std::max(charged_until_, ready) + std::max(line_time(bytes.size()), least_charge_);
@@ -59,19 +65,18 @@ void OuterPort::arrived(Bytes bytes, TrueTime at) {
   bank_.inbox(id_).receive(std::move(frame), at);
 }
 
-void OuterPort::send(fabric::Frame&& frame, TrueTime arrives, std::uint32_t tag) {
+void OuterPort::send(fabric::Frame&& frame, TrueTime arrives, std::uint32_t tag, TrueTime now) {
   const TrueTime wholly_in = is_on_real_line_ ? arrives : arrives + line_time(frame.size());
-  if (wholly_in <= now_ && held_.next() > wholly_in) return port_.send(frame.bytes(), arrives, tag);
+  if (wholly_in <= now && held_.next() > wholly_in) return port_.send(frame.bytes(), arrives, tag);
   held_.push({wholly_in, arrives, std::move(frame), tag});
 }
 
-TrueTime OuterPort::flush() {
-  while (held_.next() <= now_) {
+TrueTime OuterPort::flush(TrueTime now) {
+  while (held_.next() <= now) {
     const Held held = held_.pop();
     port_.send(held.frame.bytes(), held.first_bit, held.tag);
   }
-  return std::min(
-      {port_.flush(now_), held_.next(), host_queue_ ? host_queue_->next_transmission() : TrueTime::never()});
+  return std::min({port_.flush(now), held_.next(), host_queue_ ? host_queue_->next_transmission() : TrueTime::never()});
 }
 
 }  // namespace corvane::switching

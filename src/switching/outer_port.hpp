@@ -25,11 +25,13 @@ class OuterPort final : private ports::Port::Receiver {
   /// Takes what the far end has sent by `now` towards the bank's inbox.
   void receive(TrueTime now, Intake& intake);
 
-  /// Between receive() and flush().
-  void send(fabric::Frame&& frame, TrueTime arrives, std::uint32_t tag);
+  void send(fabric::Frame&& frame, TrueTime arrives, std::uint32_t tag, TrueTime now);
 
-  /// Ends the turn, and returns when the port next needs one.
-  TrueTime flush();
+  /// Ends a turn in which either was called, and returns when the port next needs one.
+  TrueTime flush(TrueTime now);
+
+  /// True for a host that sends no media, and so nothing that is in a hurry.
+  bool is_quiet(TrueTime now) const { return host_queue_ && now > quiet_from_; }
 
   /// See HostQueue::dropped().
   std::uint64_t refused() const { return host_queue_ ? host_queue_->dropped() : 0; }
@@ -57,8 +59,9 @@ class OuterPort final : private ports::Port::Receiver {
   Duration most_charge_;    ///< for the longest
   Duration longest_burst_;  ///< by which the charges may run ahead of the present
   TrueTime charged_until_;  ///< when the line would be free, if each frame took as long as its charge
-  TrueTime now_;
+  TrueTime now_;            ///< of the last receive()
   TrueTime last_turn_;
+  TrueTime quiet_from_;
   Intake* intake_ = nullptr;
   fabric::TimedQueue<Held> held_;
 };

@@ -27,6 +27,16 @@ constexpr Duration kLongestCatchUp = 100ms;
 /// A node that drops and raises its carrier without end gets little of the switch's time, and of its log.
 constexpr Duration kShortestLossOfCarrier = 10ms;
 
+/// Most hosts only listen, and a look at a ring costs as much as a delivery. So while streams keep the turns coming, a
+/// quiet host's rings get a look in only one turn of so many.
+constexpr std::uint64_t kTurnsBetweenLooks = 4;
+constexpr Duration kStreamsFlowFor = 50ms;
+
+/// A backlog is played in steps of this length. All at once, merging what comes from above and from below would take
+/// time as the square of its length, and a switch that had once fallen behind would never catch up.
+constexpr Duration kLongestStep = 500us;
+constexpr Duration kLongestPlayedInSteps = 200ms;
+
 std::unique_ptr<platform::Disk> mount(const SwitchPlan& plan, const char* extension) {
   if (plan.disks.empty()) return nullptr;
   return std::make_unique<os::FileDisk>(plan.disks / (plan.name + extension));
@@ -86,28 +96,32 @@ class SwitchGroup::Member final : public Enclosure {
     }
   }
 
-  void take_in(TrueTime now, OuterPort::Intake& intake) {
+  /// Looks at the quiet ports too if `round` is empty, and otherwise only at that share of them.
+  void take_in(TrueTime now, std::optional<std::uint64_t> round, OuterPort::Intake& intake) {
+    now_ = now;
     hardware_->begin_turn(now);
     bank_->offer_from({}, now);
-    for (OuterPort& port : outer_) port.receive(now, intake);
+    for (PortId id = 0; id < ends_.size(); ++id) {
+      End& end = ends_[id];
+      end.is_in_turn = !round || end.wanted <= now || (*round + id) % kTurnsBetweenLooks == 0;
+      if (end.is_in_turn && end.outer != nullptr) end.outer->receive(now, intake);
+    }
   }
 
   /// What comes from below is sent on up before the switch above takes its turn.
-  void forward_up(TrueTime now) {
+  void forward_up(TrueTime until) {
     if (!has_inner_uplink_) return;
-    hardware_->deliver({1, bank_->count()}, now);
-    bank_->transmit({0, 1}, now);
+    hardware_->deliver({1, bank_->count()}, until);
+    bank_->transmit({0, 1}, until);
   }
 
-  void forward_down(TrueTime now) {
+  void forward_down(TrueTime until) {
     do {
-      hardware_->deliver(bank_->all(), now);
-      hardware_->run();
-      bank_->transmit(bank_->all(), now);
-    } while (bank_->next_stamp() <= now);
-    flush_due_ = TrueTime::never();
-    for (OuterPort& port : outer_) flush_due_ = std::min(flush_due_, port.flush());
-    for (PortId id = 0; id < ends_.size(); ++id) follow_carrier(id, now);
+      hardware_->deliver(bank_->all(), until);
+      if (until == now_) hardware_->run();
+      bank_->transmit(bank_->all(), until);
+    } while (bank_->next_stamp() <= until);
+    if (until == now_) flush();
   }
 
   TrueTime next_turn() const {
@@ -138,13 +152,15 @@ class SwitchGroup::Member final : public Enclosure {
   const ports::Port* outer_port(PortId port) const override { return ends_[port].port.get(); }
 
   void carry(PortId port, fabric::Frame&& frame, TrueTime arrives, std::uint32_t tag) override {
-    const End& end = ends_[port];
-    if (end.outer != nullptr) return end.outer->send(std::move(frame), arrives, tag);
+    End& end = ends_[port];
+    end.is_in_turn = true;
+    if (end.outer != nullptr) return end.outer->send(std::move(frame), arrives, tag, now_);
     if (end.inbox != nullptr) end.inbox->receive(std::move(frame), arrives);
   }
 
   void set_enabled(PortId port, bool enabled) override {
     ends_[port].is_enabled = enabled;
+    ends_[port].wanted = {};
     if (ends_[port].port) ends_[port].port->set_enabled(enabled);
   }
 
@@ -154,6 +170,8 @@ class SwitchGroup::Member final : public Enclosure {
     fabric::Inbox* inbox = nullptr;
     OuterPort* outer = nullptr;
     std::unique_ptr<ports::Port> port;
+    TrueTime wanted;          ///< when it next needs a turn, at the latest
+    bool is_in_turn = false;  ///< the present one
     bool is_enabled = false;
     bool has_carrier = false;
     TrueTime may_rise_at;
@@ -164,6 +182,20 @@ class SwitchGroup::Member final : public Enclosure {
     if (!link.queues_input) return nullptr;
     const HostLimits limits{link.is_paced, plan_.config.audio_lifetime};
     return std::make_unique<HostQueue>(id, plan_.ports[id].spec, limits, hardware_->input_line(id), frames_);
+  }
+
+  void flush() {
+    flush_due_ = TrueTime::never();
+    for (PortId id = 0; id < ends_.size(); ++id) {
+      End& end = ends_[id];
+      if (!end.is_in_turn) continue;
+      if (end.outer != nullptr) {
+        const TrueTime due = end.outer->flush(now_);
+        flush_due_ = std::min(flush_due_, due);
+        end.wanted = end.outer->is_quiet(now_) ? due : now_;
+      }
+      follow_carrier(id, now_);
+    }
   }
 
   void follow_carrier(PortId id, TrueTime now) {
@@ -191,6 +223,7 @@ class SwitchGroup::Member final : public Enclosure {
   fabric::PortBank* bank_ = nullptr;
   std::deque<OuterPort> outer_;
   bool has_inner_uplink_ = false;
+  TrueTime now_;
   TrueTime flush_due_;
 };
 
@@ -214,17 +247,25 @@ Result<std::unique_ptr<SwitchGroup>> SwitchGroup::open(std::vector<SwitchPlan> p
 
 SwitchGroup::Turn SwitchGroup::turn(TrueTime now, TrueTime due) {
   OuterPort::Intake intake;
-  for (const auto& member : members_) member->take_in(now, intake);
+  const auto round = now < streams_flow_until_ ? std::optional(++rounds_) : std::nullopt;
+  for (const auto& member : members_) member->take_in(now, round, intake);
+  if (intake.has_media) streams_flow_until_ = now + kStreamsFlowFor;
   if (const Duration lateness = std::max(now - due, intake.lateness); lateness > kStall) {
     for (const auto& member : members_)
       member->hardware().ports().allow_for_stall(now + std::min(lateness, kLongestCatchUp));
   }
-  for (std::size_t position = members_.size(); position-- > 0;) members_[position]->forward_up(now);
-  for (const auto& member : members_) member->forward_down(now);
+  TrueTime played = std::max(std::exchange(last_turn_, now), now - kLongestPlayedInSteps);
+  while (intake.has_media && now - played > 2 * kLongestStep) forward(played += kLongestStep);
+  forward(now);
 
   TrueTime next = intake.has_left_some ? now : TrueTime::never();
   for (const auto& member : members_) next = std::min(next, member->next_turn());
   return {next, intake.has_media};
+}
+
+void SwitchGroup::forward(TrueTime until) {
+  for (std::size_t position = members_.size(); position-- > 0;) members_[position]->forward_up(until);
+  for (const auto& member : members_) member->forward_down(until);
 }
 
 void SwitchGroup::finish(TrueTime now) {

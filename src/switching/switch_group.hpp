@@ -46,9 +46,14 @@ class SwitchGroup {
 
   SwitchGroup();
 
+  void forward(TrueTime until);
+
   fabric::FramePool frames_;                      ///< first, since all else holds frames
   std::vector<std::unique_ptr<Member>> members_;  ///< each after the switch above it
   std::vector<ports::Port*> outer_ports_;
+  TrueTime last_turn_;
+  TrueTime streams_flow_until_;
+  std::uint64_t rounds_ = 0;
 };
 
 }  // namespace corvane::switching
