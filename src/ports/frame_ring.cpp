@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/assert.hpp"
+#include "base/prefetch.hpp"
 
 namespace corvane::ports {
 namespace {
@@ -50,12 +51,12 @@ struct FrameRing::Block {
   std::uint8_t* frame_at(std::size_t offset) { return records.data() + offset + sizeof(RecordHeader); }
 };
 
-FrameRing::FrameRing(MutableBytes memory)
-    : positions_(reinterpret_cast<Positions*>(memory.data())),
-      blocks_(reinterpret_cast<Block*>(memory.data() + sizeof(Positions))),
-      count_(memory.size() / kBlockBytes) {
+FrameRing::FrameRing(MutableBytes positions, MutableBytes blocks)
+    : positions_(reinterpret_cast<Positions*>(positions.data())),
+      blocks_(reinterpret_cast<Block*>(blocks.data())),
+      count_(blocks.size() / kBlockBytes) {
   static_assert(sizeof(Block) == kBlockBytes);
-  CORVANE_ASSERT(count_ >= 2 && count_ <= kMostBlocks && memory.size() == footprint(count_));
+  CORVANE_ASSERT(count_ >= 2 && count_ <= kMostBlocks && positions.size() + blocks.size() == footprint(count_));
 }
 
 FrameRing::Block& FrameRing::block_at(Position position) const { return blocks_[index_of(position)]; }
@@ -71,6 +72,7 @@ void FrameWriter::write(TrueTime at, Bytes head, Bytes body) {
   if (!fits(offset_of(position_), length)) open_block();
   FrameRing::Block& block = ring_.block_at(position_);
   const std::size_t offset = offset_of(position_);
+  prefetch_to_write(&block.records[offset], record_bytes(length));
   block.header_at(offset).time.store(at.ns, std::memory_order_relaxed);
   block.header_at(offset).length.store(static_cast<std::uint32_t>(length), std::memory_order_relaxed);
   copy_bytes(head, block.frame_at(offset));
@@ -116,10 +118,19 @@ std::optional<TimedFrame> FrameReader::take(wire::FrameBuffer& buffer, TrueTime 
   const std::optional<Found> found = find();
   if (!found || found->at > until) return std::nullopt;
   const std::size_t length = found->shared.size();
+  prefetch_after(length);
   std::memcpy(buffer.data(), found->shared.data(), length);
   if (!is_intact()) return start_afresh();
   position_ += record_bytes(length);
   return TimedFrame{Bytes(buffer).first(length), found->at};
+}
+
+// Only what has been written, or the writer would have to take the lines back.
+void FrameReader::prefetch_after(std::size_t length) const {
+  const std::size_t next = offset_of(position_) + record_bytes(length);
+  const std::size_t written = serial_of(written_) == serial_of(position_) ? offset_of(written_) : kRecordRoom;
+  const std::size_t until = std::min({written, next + record_bytes(length), kRecordRoom});
+  if (next < until) prefetch(&ring_.block_at(position_).records[next], until - next);
 }
 
 TrueTime FrameReader::next_time() {

@@ -26,7 +26,10 @@ class FrameRing {
   static constexpr std::size_t footprint(std::size_t blocks) { return sizeof(Positions) + blocks * kBlockBytes; }
 
   /// `memory` is the footprint of 2 to kMostBlocks blocks, and was all zeros before either side first used it.
-  explicit FrameRing(MutableBytes memory);
+  explicit FrameRing(MutableBytes memory) : FrameRing(memory.first(footprint(0)), memory.subspan(footprint(0))) {}
+
+  /// The same in two parts, of which the first is footprint(0) long. Several rings can then be polled on one page.
+  FrameRing(MutableBytes positions, MutableBytes blocks);
 
  private:
   friend class FrameWriter;
@@ -110,6 +113,7 @@ class alignas(64) FrameReader {
   };
 
   std::optional<Found> find();
+  void prefetch_after(std::size_t length) const;
   bool is_intact() const;
   std::nullopt_t start_afresh();
 

@@ -8,6 +8,9 @@ namespace {
 constexpr std::size_t kRingsEachWay = 3;
 constexpr std::size_t kMediaRing = 1;
 
+/// The flags and every ring's positions, since a switch looks at hundreds of links and each page costs it a cold miss.
+constexpr std::size_t kHeaderBytes = 4096;
+
 }  // namespace
 
 struct MemoryLink::Flags {
@@ -17,7 +20,7 @@ struct MemoryLink::Flags {
 };
 
 std::size_t MemoryLink::footprint(std::size_t blocks) {
-  return 2 * (sizeof(Flags) + kRingsEachWay * FrameRing::footprint(blocks));
+  return kHeaderBytes + 2 * kRingsEachWay * blocks * FrameRing::kBlockBytes;
 }
 
 MemoryLink::MemoryLink(End end, SharedMemory memory, std::size_t blocks, Descriptor control_socket,
@@ -40,9 +43,12 @@ MemoryLink::Flags& MemoryLink::flags_of(End end) const {
 }
 
 FrameRing MemoryLink::ring(End writer, std::size_t which) const {
-  const std::size_t each = FrameRing::footprint(blocks_);
+  constexpr std::size_t kPositions = FrameRing::footprint(0);
+  static_assert(2 * (sizeof(Flags) + kRingsEachWay * kPositions) <= kHeaderBytes);
+  const std::size_t each = blocks_ * FrameRing::kBlockBytes;
   const std::size_t number = static_cast<std::size_t>(writer) * kRingsEachWay + which;
-  return FrameRing(memory_.bytes().subspan(2 * sizeof(Flags) + number * each, each));
+  return {memory_.bytes().subspan(2 * sizeof(Flags) + number * kPositions, kPositions),
+          memory_.bytes().subspan(kHeaderBytes + number * each, each)};
 }
 
 template <class Side>
