@@ -30,6 +30,7 @@ def console_without(folder, box, size=(1440, 900), label=None):
         plant.fault("power-on", "node=control")
         page.until(lambda: plant.ask("output", "mute", "thin:1", "--wait", 1).returncode == 0, 120)
         eventually(lambda: set(api.get("/health")["unheard"]) <= {box})
+        eventually(lambda: api.send("POST", "/show/diff", {"file": "show.toml", "text": show.read_text()}).status == 200)
         page.open(api.address.geturl())
         page.find("main > *")
         page.run(BE_PATIENT)
