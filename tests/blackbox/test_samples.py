@@ -12,6 +12,7 @@ from product import REPOSITORY, rehearse
 from test_limits import records
 
 SAMPLES = REPOSITORY / "tests" / "samples"
+SCHEMAS = sorted([*SAMPLES.glob("format-4/*.proto"), *SAMPLES.glob("unfinished/*.proto")])
 SAVED = {("amp", 1, "main"), ("amp", 3, "vocal")}
 
 
@@ -35,7 +36,7 @@ def numbered(schema):
     return found
 
 
-@pytest.mark.parametrize("recorded", sorted(SAMPLES.glob("format-4/*.proto")), ids=lambda path: path.name)
+@pytest.mark.parametrize("recorded", SCHEMAS, ids=lambda path: f"{path.parent.name}/{path.name}")
 def test_no_field_of_a_recorded_schema_has_been_changed_or_its_number_reused(recorded):
     present = numbered(REPOSITORY / "src" / recorded.name.replace("-", "/"))
     for place, field in numbered(recorded).items():

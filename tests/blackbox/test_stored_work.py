@@ -1,0 +1,63 @@
+"""Work that an earlier build stored half done goes on, and so does a plant with added voters (tests/samples)."""
+
+import pytest
+from live import PATIENCE_S, eventually, sleep
+from patching import add, ask
+from product import as_file
+from test_migration import final, plant_from
+
+pytestmark = pytest.mark.rig
+
+
+def unfinished(folder, name, lost="nothing"):
+    return plant_from(folder, f"unfinished/{name}.tar.xz", lost, "unfinished/show.toml")
+
+
+def is_muted(api):
+    return api.get("/outputs?receiver=array")["outputs"][0]["muted"]
+
+
+@pytest.mark.parametrize("lost", ["nothing", "store", "disks"])
+def test_a_restore_that_stopped_after_its_mute_goes_on_and_lifts_that(tmp_path, lost):
+    with unfinished(tmp_path, "restore", lost) as (_, api, _):
+        assert is_muted(api)
+        restore = {"id": "restore", "text": (tmp_path / "disks/night.backup").read_text()}
+        assert final(lambda: api.send("POST", "/restore?wait_ms=1000", restore))["outcome"] == "acknowledged"
+        assert not is_muted(api) and api.routes("tower") == {("tower", 1, "main"), ("tower", 5, "main")}
+
+
+def test_an_apply_that_waited_for_a_rack_drops_and_delays_its_routes(tmp_path):
+    with unfinished(tmp_path, "restore") as (_, api, _):
+        assert final(lambda: api.send("GET", "/requests/apply"))["outcome"] == "acknowledged"
+        assert [(it["output"], it["delay_samples"]) for it in api.get("/routes?receiver=tower")["routes"]] == [(5, 96)]
+
+
+def test_a_racks_receipt_still_names_the_locked_outputs_that_a_recall_left_out(tmp_path):
+    with unfinished(tmp_path, "restore", "store") as (plant, _, _):
+        assert "locked" in ask(plant, "scene", "recall", "wide", "--id", "recall")
+
+
+def test_a_stream_gets_back_its_input_on_the_first_of_two_cards_that_it_left(tmp_path):
+    with unfinished(tmp_path, "restore") as (plant, _, _):
+        back = (tmp_path / "disks/edited.toml").read_text().replace('from = "box-3"', 'from = "box-1"')
+        ask(plant, "show", "apply", as_file(back, tmp_path / "back.toml"))
+        assert 'card_inputs = "7"' in eventually(lambda: plant.ask("route", "export").stdout, PATIENCE_S).replace("'", '"')
+
+
+def test_a_retry_that_waited_for_a_rack_does_not_undo_a_later_patch(tmp_path):
+    with unfinished(tmp_path, "retry") as (_, api, _):
+        assert final(lambda: api.patch(add("mic", "wedge", 7), add("mic", "tower", 7), id="late"))["outcome"] == "superseded"
+        assert {("wedge", 7, "mic"), ("tower", 7, "main")} <= api.routes()
+
+
+@pytest.mark.parametrize("lost", ["nothing", "store"])
+def test_a_plant_with_added_voters_plays_and_locks_only_with_its_first_voter(tmp_path, monkeypatch, lost):
+    monkeypatch.setenv("CORVANE_VOTERS", "few")
+    with plant_from(tmp_path, "added-voters/plant.tar.xz", lost, "added-voters/show.toml") as (plant, api, _):
+        assert api.routes() == {("amp", 1, "main")}
+        [alarm] = eventually(lambda: [it for it in api.get("/health")["alarms"] if "voters need a reset" in it["title"]])
+        assert "Only 1 of its 5 voters" in alarm["effect"]
+        plant.fault("power-off", "node=gm")
+        eventually(lambda: api.get("/health")["grandmaster"] in ("gm-2", "gm-3"))
+        sleep(5)
+        assert api.get("/telemetry")["clocks"]["amp"]["state"] == "holdover"
