@@ -12,6 +12,10 @@ constexpr std::size_t kFewestCoresToDivide = 8;
 constexpr std::size_t kCoresForEachOfTheLaunchers = 16;
 constexpr std::size_t kCoresForEachOfANetworks = 8;
 
+/// Only their ratio matters. See journal/installed-rehearsal.md.
+constexpr double kCoresOfAnIdleHost = 0.012;
+constexpr double kSecondsForAHostsFrame = 0.8e-6;
+
 /// A controller has no deadline, and a big scene keeps it busy for longer than a device beside it could wait.
 os::Priority priority_of(show::Role role) {
   if (role == show::Role::controller) return os::Priority::conductor;
@@ -36,6 +40,29 @@ void place_network(const show::Show& show, std::vector<SwitchGroup> groups, std:
   }
 }
 
+/// The heaviest host first, each on the core that has least so far. The kernel then has no thread to move and no other
+/// core to interrupt, and one timer wakes many lanes.
+void pin_hosts(const show::Show& show, CorePlan& plan) {
+  const std::vector<double> frames = frames_per_second(show);
+  std::vector<NodeId> hosts;
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (show.nodes[node].role == show::Role::device || show.nodes[node].role == show::Role::grandmaster)
+      hosts.push_back(node);
+  }
+  std::ranges::stable_sort(hosts, std::greater{}, [&](NodeId node) { return frames[node]; });
+  const std::size_t count = plan.booting.size();
+  std::vector<double> loads(count);
+  std::vector<std::size_t> tenants(count);
+  for (const NodeId node : hosts) {
+    const auto own = static_cast<std::size_t>(std::ranges::min_element(loads) - loads.begin());
+    loads[own] += kCoresOfAnIdleHost + kSecondsForAHostsFrame * frames[node];
+    // One core's standbys are spread over all the others.
+    const std::size_t other = (own + 1 + tenants[own]++ % (count - 1)) % count;
+    plan.places[node].cores = {plan.booting[own]};
+    plan.places[node].standby = {plan.booting[other]};
+  }
+}
+
 void divide_cores(const show::Show& show, std::span<const SwitchGroup> groups, std::span<const os::Core> cores,
                   CorePlan& plan) {
   const std::size_t all = cores.size();
@@ -49,6 +76,7 @@ void divide_cores(const show::Show& show, std::span<const SwitchGroup> groups, s
     place_network(show, own, take(std::min(own.size(), all / kCoresForEachOfANetworks)), plan);
   }
   plan.booting.assign(cores.begin(), cores.end());
+  plan.background = plan.booting;
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
     if (show.nodes[node].role != show::Role::network_switch) plan.places[node].cores = plan.booting;
     // Every route waits for a controller, which must not starve where the devices leave no time over.
@@ -68,17 +96,22 @@ CorePlan::Place CorePlan::place_to_boot(const show::Show& show, NodeId node) con
 
 CorePlan share_all_cores(const show::Show& show, std::span<const os::Core> cores) {
   const std::vector<os::Core> all(cores.begin(), cores.end());
-  return {std::vector(show.nodes.size(), CorePlan::Place{all}), all, all};
+  return {std::vector(show.nodes.size(), CorePlan::Place{all}), all, all, all};
 }
 
 CorePlan plan_cores(const show::Show& show, std::span<const SwitchGroup> groups, std::span<const os::Core> cores,
                     bool may_run_in_real_time) {
   CorePlan plan = share_all_cores(show, cores);
   // A smaller plant leaves most cores idle, and does best where the scheduler may choose any of them.
-  if (show.nodes.size() > kFewNodes && cores.size() >= kFewestCoresToDivide) divide_cores(show, groups, cores, plan);
+  const bool is_divided = show.nodes.size() > kFewNodes && cores.size() >= kFewestCoresToDivide;
+  if (is_divided) divide_cores(show, groups, cores, plan);
   if (!may_run_in_real_time || show::census_of(show).busy_cores() > static_cast<double>(cores.size())) return plan;
   for (NodeId node = 0; node < show.nodes.size(); ++node)
     plan.places[node].priority = priority_of(show.nodes[node].role);
+  if (!is_divided) return plan;
+  pin_hosts(show, plan);
+  // Ordinary threads cannot hold up a switch, and would starve among the devices that boot.
+  plan.background.assign(cores.begin() + std::ssize(plan.launcher), cores.end());
   return plan;
 }
 

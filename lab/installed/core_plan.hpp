@@ -21,21 +21,24 @@ struct CorePlan {
   struct Place {
     std::vector<os::Core> cores;
     os::Priority priority = os::Priority::ordinary;
+    std::vector<os::Core> standby{};  ///< for a device's second lane. If empty, the device shares out `cores` itself
   };
 
-  /// A device boots below all that have booted, since on a box of its own it would hold up no other node either.
+  /// Where a process starts and reads its show. A device does that below all that have booted, since on a box of its
+  /// own it would hold up no other node either.
   Place place_to_boot(const show::Show& show, NodeId node) const;
 
-  std::vector<Place> places;       ///< by NodeId, for a node that has booted
-  std::vector<os::Core> booting;   ///< for hosts until then, and for their threads that have no deadline
-  std::vector<os::Core> launcher;  ///< no host boots there, if the machine has cores to spare
+  std::vector<Place> places;         ///< by NodeId, for the threads that have deadlines
+  std::vector<os::Core> booting;     ///< for hosts
+  std::vector<os::Core> background;  ///< for the rest of a host's boot, and its threads that have no deadline
+  std::vector<os::Core> launcher;    ///< no device runs there, if the machine has cores to spare
 };
 
 /// Every process is an ordinary one, and may run anywhere.
 CorePlan share_all_cores(const show::Show& show, std::span<const os::Core> cores);
 
-/// In a big plant the launcher and each network's switches get cores of their own. A plant that is too big for `cores`
-/// gets no real-time priority, with which it would lock the machine up.
+/// In a big plant the launcher and each network's switches get cores of their own, and in real time each lane keeps to
+/// one core. A plant that is too big for `cores` gets no real-time priority, with which it would lock the machine up.
 CorePlan plan_cores(const show::Show& show, std::span<const SwitchGroup> groups, std::span<const os::Core> cores,
                     bool may_run_in_real_time);
 

@@ -56,8 +56,11 @@ Result<> NativePlant::prepare(std::optional<RunClock> clock) {
     ProbeChannel::Header& header = channel->header();
     header.node = id;
     header.network = is_host(show.nodes[id].role) ? connection_of(id).network : -1;
-    header.priority = parts_.cores.places[id].priority;
-    for (const os::Core core : parts_.cores.places[id].cores) header.cores.set(static_cast<std::size_t>(core));
+    const CorePlan::Place& place = parts_.cores.places[id];
+    header.background = CoreSet(parts_.cores.background);
+    header.cores = CoreSet(place.cores);
+    header.standby = CoreSet(place.standby);
+    header.priority = place.priority;
     header.wants_samples = std::ranges::count(options.listen, id) > 0;
     header.power_up.file = parts_.scenario.inventory.first_file_with(id, show);
     ids_.push_back(id);
@@ -103,6 +106,11 @@ std::filesystem::path NativePlant::log_of(NodeId node) const {
 void NativePlant::make_blank_files(NodeId node) const {
   if (runner_of(node) == node) std::ofstream(log_of(node), std::ios::app).close();
   if (parts_.show.nodes[node].role == Role::controller) return;
+  std::error_code reported_at_boot;
+  if (is_host(parts_.show.nodes[node].role)) {
+    std::filesystem::create_directory(file_of(node, "disk.evidence"), reported_at_boot);
+    std::ofstream(file_of(node, "disk.box"), std::ios::app).close();
+  }
   for (const char* extension : {"disk", "disk.links", "disk.keys"})
     const Descriptor blank(open(file_of(node, extension).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
 }

@@ -44,6 +44,29 @@ struct TappedFrame {
   PortId port = 0;
 };
 
+/// Plain data, to lie in shared memory.
+class CoreSet {
+ public:
+  CoreSet() = default;
+  explicit CoreSet(std::span<const os::Core> cores) {
+    for (const os::Core core : cores) bits_.set(static_cast<std::size_t>(core));
+  }
+
+  bool empty() const { return bits_.none(); }
+
+  /// Keeps the calling thread to these cores.
+  void enter() const {
+    std::vector<os::Core> cores;
+    for (os::Core core = 0; core < CPU_SETSIZE; ++core) {
+      if (bits_[static_cast<std::size_t>(core)]) cores.push_back(core);
+    }
+    os::keep_to(cores);
+  }
+
+ private:
+  std::bitset<CPU_SETSIZE> bits_;
+};
+
 /// Every time in a channel is by machine_now().
 class ProbeChannel {
  public:
@@ -53,8 +76,10 @@ class ProbeChannel {
     int run = -1;      ///< the descriptor of shared memory with the SharedRun
     int network = -1;  ///< and of the node's network namespace, if it has one
     bool wants_samples = false;
-    std::bitset<CPU_SETSIZE> cores;  ///< for a host that has booted
-    os::Priority priority{};         ///< likewise
+    CoreSet background;  ///< these four are of a host: see CorePlan
+    CoreSet cores;
+    CoreSet standby;
+    os::Priority priority{};
     physics::PowerUp power_up;
     assembly::DiskFate store;  ///< of a controller
 

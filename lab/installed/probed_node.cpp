@@ -40,8 +40,15 @@ class ChannelProbe final : public native::Probe {
     return door_.emplace(hardware_.show, inventory_, desk, records, native::machine_now);
   }
 
+  // As under a rack's service, control is one step below the lanes.
+  void place_thread(std::size_t thread) override {
+    if (header_.priority == os::Priority::ordinary) return;
+    const bool gives_way = thread == 0 && hardware_.show.nodes[hardware_.node].role == show::Role::device;
+    header_.real_time = os::set_priority(os::Priority{static_cast<int>(header_.priority) - (gives_way ? 1 : 0)});
+    if (!header_.standby.empty() || thread == 0) (thread == 2 ? header_.standby : header_.cores).enter();
+  }
+
   void before_turn(platform::Panel& panel) override {
-    if (!std::exchange(has_place_, true)) take_place();
     const TrueTime now = native::machine_now();
     header_.turned.store(now, std::memory_order_relaxed);
     orders_.read([&](Bytes message) {
@@ -54,16 +61,6 @@ class ChannelProbe final : public native::Probe {
   }
 
  private:
-  /// The first turn is on the process's own thread, to which a rack's service gives its priority.
-  void take_place() {
-    std::vector<os::Core> cores;
-    for (os::Core core = 0; core < CPU_SETSIZE; ++core) {
-      if (header_.cores[static_cast<std::size_t>(core)]) cores.push_back(core);
-    }
-    header_.real_time = header_.priority != os::Priority::ordinary && os::set_priority(header_.priority);
-    os::keep_to(cores);
-  }
-
   void tell_names() {
     if (door_->show() == named_ || door_->may_have_old_show()) return;
     named_ = door_->show();
@@ -74,7 +71,6 @@ class ChannelProbe final : public native::Probe {
   std::unique_ptr<ModelledHardware> modelled_;
   native::OwnShow hardware_;
   show::Inventory inventory_;
-  bool has_place_ = false;
   rig::Ring orders_;
   rig::Ring names_;
   std::vector<rig::RecordWriter> records_;
@@ -105,6 +101,9 @@ Result<> run_probed_node(Descriptor inherited, const assembly::Boot& boot, nativ
   const Result<ProbeChannel> channel = ProbeChannel::attach(std::move(inherited));
   if (!channel) return tl::unexpected(channel.error());
   const ProbeChannel::Header& header = channel->header();
+  // The threads that it now starts keep these cores. A device waits for some of them, so it becomes ordinary too.
+  header.background.enter();
+  if (boot.role == show::Role::device) os::set_priority(os::Priority::ordinary);
   Result<SharedRun> run = SharedMemory::map(Descriptor(header.run)).and_then([](const SharedMemory& memory) {
     return rig::restore<SharedRun>(memory.bytes());
   });
@@ -118,9 +117,12 @@ Result<> run_probed_node(Descriptor inherited, const assembly::Boot& boot, nativ
     if (!office) return tl::unexpected(office.error());
     options.open_services = [&](const show::Show&, NodeId, assembly::DiskFate) { return std::move(office); };
   }
-  return enter_namespace(header, probe.hardware()).and_then([&] {
+  Result<> lived = enter_namespace(header, probe.hardware()).and_then([&] {
     return native::run_node(boot, options, [&] { return header.run_is_over || stop(); });
   });
+  // Giving its memory back takes milliseconds, and its neighbours may still be playing.
+  os::set_priority(os::Priority::ordinary);
+  return lived;
 }
 
 }  // namespace corvane::installed

@@ -30,7 +30,7 @@ class SwitchedPlant final : public NativePlant {
 
   std::vector<SwitchGroup> groups_;
   std::map<NodeId, std::size_t> group_of_;
-  evidence::Scratch sockets_;  ///< the path of a socket must be short, which the run's own folder may not be
+  evidence::Scratch sockets_;
 
   /// By host. A switch that restarts must be told of them again.
   std::vector<std::vector<physics::BeginLinkFault>> link_faults_;

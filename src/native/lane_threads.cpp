@@ -14,12 +14,14 @@ std::vector<os::Core> cores_of_lane(std::size_t lane, const std::vector<os::Core
   return (lane + getpid()) % 2 == 0 ? std::vector(all.begin(), middle) : std::vector(middle, all.end());
 }
 
-void run_standby(const std::stop_token& ending, MediaLane& lane, int priority, const std::vector<os::Core>& cores) {
+void run_standby(const std::stop_token& ending, MediaLane& lane, int priority, const std::vector<os::Core>& cores,
+                 Probe* probe) {
   pthread_setname_np(pthread_self(), "standby");
   os::keep_to(cores);
   os::set_real_time_priority(priority);
   os::prefer_short_time_slices();
   os::wake_promptly();
+  if (probe != nullptr) probe->place_thread(2);
   while (!ending.stop_requested()) lane.serve();
 }
 
@@ -31,7 +33,8 @@ std::size_t default_lanes(Duration shortest_latency) {
 }
 
 void run_lanes(std::span<const std::unique_ptr<MediaLane>> lanes,
-               const std::function<void(const StopCheck&)>& run_control, bool owns_process, const StopCheck& stop) {
+               const std::function<void(const StopCheck&)>& run_control, bool owns_process, Probe* probe,
+               const StopCheck& stop) {
   std::atomic<bool> has_control_turned = false;
   std::atomic<bool> has_control_ended = false;
   std::jthread control([&, priority = os::real_time_priority()](const std::stop_token& ending) {
@@ -46,12 +49,14 @@ void run_lanes(std::span<const std::unique_ptr<MediaLane>> lanes,
   const std::vector<os::Core> cores = os::allowed_cores();
   std::jthread standby;
   if (lanes.size() > 1) {
-    standby = std::jthread(run_standby, std::ref(*lanes.back()), os::real_time_priority(), cores_of_lane(1, cores));
+    standby =
+        std::jthread(run_standby, std::ref(*lanes.back()), os::real_time_priority(), cores_of_lane(1, cores), probe);
     os::keep_to(cores_of_lane(0, cores));
   }
   if (owns_process) os::touch_all_memory(os::Stacks::own);
   os::prefer_short_time_slices();
   os::wake_promptly();
+  if (probe != nullptr) probe->place_thread(1);
   MediaLane& first = *lanes.front();
   // `stop` feeds the service's watchdog, so it is asked only while both threads are running.
   while (!(has_control_turned && has_control_turned.exchange(false) && stop())) first.serve();

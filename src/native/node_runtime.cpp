@@ -150,13 +150,14 @@ Result<> NodeRuntime::run(const StopCheck& stop) {
     os::touch_all_memory(os::Stacks::own);
     run_control(stop);
   } else {
-    run_lanes(lanes_, std::bind_front(&NodeRuntime::run_control, this), options_.owns_process(), stop);
+    run_lanes(lanes_, std::bind_front(&NodeRuntime::run_control, this), options_.owns_process(), options_.probe, stop);
   }
   return {};
 }
 
 void NodeRuntime::run_control(const StopCheck& stop) {
   os::wake_promptly();
+  if (options_.probe != nullptr) options_.probe->place_thread(0);
   while (!stop()) {
     const LocalTime now = clock_.now();
     network_.wait(witness_.now() + (std::min(wake_, now + (rests_ ? kControlRest : kLongestSleep)) - now), rests_);

@@ -9,7 +9,7 @@
 
 namespace corvane::native {
 
-/// Only control calls a probe.
+/// Only control calls a probe, except where a method says otherwise.
 class Probe {
  public:
   virtual ~Probe() = default;
@@ -28,6 +28,9 @@ class Probe {
 
   /// Called before each turn. Presses the buttons that the scenario has asked for.
   virtual void before_turn(platform::Panel& panel) = 0;
+
+  /// Called on each of the node's threads as that begins its turns, to give it the priority and the cores of a rack.
+  virtual void place_thread(std::size_t /*thread*/) {}
 
   // Each of these must outlive the node. With null, the node uses the machine's own.
 
