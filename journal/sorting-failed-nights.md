@@ -60,13 +60,14 @@ Each was traced from its evidence, and each fix has a small test of its own. Eac
 | 743000112 | Product | As 741000001, but the leader that answered alone had the first try, and so saw no retry | A request that is open when its store proves old waits for the keepers too |
 | 743000081 | Product | An old store had three patches queued, which another had refused. A rack with an empty disk took them 30 ms before the leader had read the keepers | A new leader holds the edits that it finds in its store until it has read the keepers, for 1.2 s at most, and ends those that were refused |
 | 744000153 | Product | A queued version was given the streams of earlier entries only as it was sent, by the show of that moment. So a channel that one apply removed and a later one added again stayed in a scene | A version names them as it is queued |
+| 744000249 | Checker | A pending apply left a route that it had not seen. It was acknowledged 13 s later, when that route had long gone, and the checker demanded `superseded` | The apply must say `superseded` only if the output still has what it left |
 
 For 710000658 we also considered letting the rack decide, by whether its cue had fired when the apply came. That is a guess too: the cue may have fallen due between the apply and its delivery.
 Our first fix for 730000027 asked what the boxes had run before their files were read, and so excused every refused forced apply. The planted fault found that.
 Our first fix for 743000081 let a starting rack sound its old patch while its edits were held. The leader now says that more is to come, as it does for scenes.
 743000112 passed after the fix for 741000001, but only because its timing had moved. Its own test still failed.
 
-Three `late` nights passed after these fixes and [those of the checker](narrowing-the-checker.md), and left the list: 1404400239, 900008991 and 582000289. We did not trace why, so their causes may remain. 543000079 now has a marked echo in place of its gap.
+Three `late` nights left the list. [A fix of the checker](narrowing-the-checker.md) mended 1404400239 and 900008991. We did not trace why 582000289 passes, so its cause may remain. 543000079 now has a marked echo in place of its gap.
 
 ## Waiting for a backlog
 

@@ -448,6 +448,13 @@ class Replay {
         is_added_again(tenure, tenure.owed->version, context_.lineage.latest_at(request.accepted)))
       return;
     make(tenure, step, true);
+    if (const Spans left = device.steps.still_left_by(request, *tenure.owed);
+        request.is_acknowledged() && !left.empty()) {
+      context_.report[Promise::ack].add(
+          {request.closed, context_.name(tenure.device),
+           fmt::format("request {} was acknowledged, but output {} still had an earlier route or delay",
+                       request.reply.order, first(left) + 1)});
+    }
     const std::uint64_t key = request.is_apply() ? request.version : request.head.request;
     TableCause last = TableCause::other;
     for (const TableCause cause : {TableCause::took_show, TableCause::took, TableCause::fired}) {

@@ -76,12 +76,15 @@ Spans left_by_keeps(const CheckContext& context, NodeId device, evidence::Versio
   return left;
 }
 
-/// Whether the apply's store may have lacked the request, and no client was told that the apply had succeeded.
+/// Whether the apply's store may have lacked the request.
 bool may_be_unseen(const CheckContext& context, const Request& request, const Request& apply) {
-  const auto has_succeeded = [&](const Request* it) { return it->version == apply.version && it->is_acknowledged(); };
   const auto is_between = [&](TrueTime loss) { return request.accepted < loss && loss < apply.closed; };
-  return std::ranges::none_of(context.requests.applies(), has_succeeded) &&
-         (context.has_separate_stores || std::ranges::any_of(store_losses(context), is_between));
+  return context.has_separate_stores || std::ranges::any_of(store_losses(context), is_between);
+}
+
+bool has_succeeded(const CheckContext& context, const Request& apply) {
+  return std::ranges::any_of(context.requests.applies(),
+                             [&](const Request* it) { return it->version == apply.version && it->is_acknowledged(); });
 }
 
 }  // namespace
@@ -215,7 +218,8 @@ TableStatePtr TableSteps::fold(const TableStatePtr& state, std::uint64_t key) {
 }
 
 /// What the clients saw decides. Only where that leaves the order open does the box's word count, that it gave way.
-TableModel::IsLater TableSteps::later_than(const TableState& state, const control::TableChange& said) const {
+TableModel::IsLater TableSteps::later_than(const TableState& state, const control::TableChange& said,
+                                           AppliesByOutput* giving_way) const {
   const Lineage& lineage = context_.lineage;
   std::map<std::int64_t, const Request*> last_applies;
   std::map<std::int64_t, const Request*> last_additions;
@@ -235,8 +239,8 @@ TableModel::IsLater TableSteps::later_than(const TableState& state, const contro
       }
     }
   }
-  return [this, last_applies, last_additions, has_merge, gave_way = said.gave_way](const Request& request, auto what,
-                                                                                   std::int64_t output) {
+  return [this, last_applies, last_additions, has_merge, giving_way, gave_way = said.gave_way](
+             const Request& request, auto what, std::int64_t output) {
     const auto found = last_applies.find(output);
     if (found == last_applies.end()) return false;
     const Request& apply = *found->second;
@@ -246,14 +250,48 @@ TableModel::IsLater TableSteps::later_than(const TableState& state, const contro
     // An apply replaces only what it saw. It has to say so, unless what it left is what its file has.
     // One that only drops a route leaves whatever the apply which added that route left.
     const Request& addition = last_additions.contains(output) ? *last_additions.at(output) : apply;
-    if (gave_way.has(what, output) &&
-        (may_be_unseen(context_, request, apply) || may_be_unseen(context_, request, addition)))
-      return true;
+    const auto says_so = [&](const Request& it) {
+      return may_be_unseen(context_, request, it) && !has_succeeded(context_, it);
+    };
+    if (gave_way.has(what, output) && (says_so(apply) || says_so(addition))) return true;
     const bool is_in_one_log = apply.head.deed == Deed::keep || (!has_merge && !context_.has_separate_stores);
-    if (is_in_one_log && made < apply.first_asked) return false;
-    return (!has_merge && request.first_asked > context_.lineage.find(apply.version)->led) ||
-           (gave_way.has(what, output) && request.closed > apply.first_asked);
+    const bool is_later = (!has_merge && request.first_asked > context_.lineage.find(apply.version)->led) ||
+                          (gave_way.has(what, output) && request.closed > apply.first_asked);
+    if (is_later && !(is_in_one_log && made < apply.first_asked)) return true;
+    if (!giving_way || !gave_way.has(what, output) || !may_be_unseen(context_, request, apply)) return false;
+    (*giving_way)[output] = &apply;
+    return true;
   };
+}
+
+/// An apply that has left an unseen request may still be acknowledged, once something else has replaced that.
+TableModel TableSteps::with_show(const TableState& state, const TableState& next, const control::TableChange& said,
+                                 const ShowChange& change) {
+  const auto taken = [&](AppliesByOutput* giving_way) {
+    TableModel model = next.model;
+    model.take_show(said.key, change, position_of(next, nullptr, said.accepted), later_than(state, said, giving_way),
+                    said.done ? Spans{} : left_by_keeps(context_, device_, state.version, said.key));
+    return model;
+  };
+  AppliesByOutput giving_way;
+  TableModel model = taken(&giving_way);
+  if (giving_way.empty()) return model;
+  TableModel otherwise = taken(nullptr);
+  const std::size_t known = left_.size();
+  for (const auto& [output, apply] : giving_way) {
+    if (const Request* request = model.cause_of_difference(otherwise, output))
+      left_.push_back({apply->version, output, request, otherwise});
+  }
+  return left_.size() > known ? model : otherwise;
+}
+
+Spans TableSteps::still_left_by(const Request& apply, const TableState& state) const {
+  Spans outputs;
+  for (const Left& it : left_) {
+    if (it.version == apply.version && state.model.cause_of_difference(it.otherwise, it.output) == it.request)
+      outputs += it.output;
+  }
+  return outputs;
 }
 
 TableStatePtr TableSteps::take_show(const TableStatePtr& state, const control::TableChange& said) {
@@ -279,8 +317,7 @@ TableStatePtr TableSteps::take_show(const TableStatePtr& state, const control::T
   }
   const ShowChange change(context_.versions, is_new ? std::nullopt : std::optional(state->show), next.show, device_,
                           born_again);
-  next.model.take_show(said.key, change, position_of(next, nullptr, said.accepted), later_than(*state, said),
-                       said.done ? Spans{} : left_by_keeps(context_, device_, state->version, said.key));
+  next.model = with_show(*state, next, said, change);
   const bool is_first = !effects_.contains(said.key);
   TableStatePtr taken = finish(std::move(next));
   if (!is_first) return taken;

@@ -61,11 +61,27 @@ class TableSteps {
 
   const Effect* effect_of(std::uint64_t key) const { return effects_.contains(key) ? &effects_.at(key) : nullptr; }
 
+  /// The outputs that, in `state`, still have what a request gave them which `apply` had to leave unseen.
+  Spans still_left_by(const Request& apply, const TableState& state) const;
+
  private:
+  /// An output at which a version gave way, though its apply was acknowledged in the end.
+  struct Left {
+    evidence::VersionId version = 0;
+    std::int64_t output = 0;
+    const Request* request = nullptr;
+    TableModel otherwise;  ///< the table as it would have been
+  };
+  using AppliesByOutput = std::map<std::int64_t, const Request*>;
+
   std::vector<TableModel::Edit> edits_of(const TableState& state, const Request& request) const;
   std::vector<TableModel::Edit> edits_of(const TableState& state, const std::vector<evidence::Edited>& asked) const;
   std::size_t position_of(const TableState& state, const Request* request, std::optional<std::int64_t> sample) const;
-  TableModel::IsLater later_than(const TableState& state, const control::TableChange& said) const;
+  /// With `giving_way`, an apply that is acknowledged later may give way too, and is listed there.
+  TableModel::IsLater later_than(const TableState& state, const control::TableChange& said,
+                                 AppliesByOutput* giving_way) const;
+  TableModel with_show(const TableState& state, const TableState& next, const control::TableChange& said,
+                       const ShowChange& change);
   void note_removals(const TableState& state, const ShowChange& change, Effect& effect);
   TableStatePtr finish(TableState next);
 
@@ -74,6 +90,7 @@ class TableSteps {
   TableStatePtr blank_;
   std::map<std::pair<control::TableCause, std::uint64_t>, std::int64_t> numbers_;
   std::map<std::uint64_t, Effect> effects_;
+  std::vector<Left> left_;
 };
 
 }  // namespace corvane::checker

@@ -45,3 +45,23 @@ def test_a_forced_apply_can_be_refused_only_while_no_box_has_its_version(tmp_pat
     for box in "gm-1", "gm-2", "desk", "fill", "amp", "wedge":
         forged.remove(box, [r for r in forged.records(box) if version in r and r[1] != trace])
     assert ("changed, though no request for that was accepted" in forged.check().stdout) == bool(trace)
+
+
+@pytest.mark.parametrize("is_replaced", [True, False])
+def test_an_apply_that_left_an_unseen_route_succeeds_only_once_another_request_has_replaced_it(tmp_path, is_replaced):
+    later = SHOW.replace('{ stream = "mix", to = "amp" }, { stream = "mix", to = "fill" }', '{ stream = "vocal", to = "wedge" }, { stream = "mix", to = "fill" }')
+    events = ['{ at = "2s", do = "add-route", node = "amp", stream = "vocal", output = 1 }',
+              '{ at = "3s", do = "add-route", node = "amp", stream = "mix", output = 1 }',
+              '{ at = "5s", for = "0.1s", do = "power-off", node = "control", disk = "empty" }',
+              '{ at = "5s", for = "5s", do = "power-off", node = "amp" }',
+              '{ at = "7s", for = "11s", do = "power-off", node = "wedge" }',
+              '{ at = "8s", do = "apply-show", file = "later.toml", remove_routes = true, switched_off = true }',
+              '{ at = "12s", do = "delay-route", node = "amp", output = 1 }',
+              '{ at = "15s", for = "0.1s", do = "power-off", node = "control" }']
+    if is_replaced:
+        events.append('{ at = "14s", do = "add-route", node = "amp", stream = "vocal", output = 1 }')
+    forged = Forgery(night(tmp_path, later, ", ".join(events), 24), tmp_path)
+    answer = forged.find("control", "reply", 18)[-1]
+    assert answer[4] == ("acknowledged" if is_replaced else "superseded")
+    answer[4] = "acknowledged"
+    assert ("output 1 still had an earlier route" in forged.check().stdout) != is_replaced
