@@ -62,7 +62,7 @@ void ManagedHost::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime
 }
 
 void ManagedHost::on_notice(Leg leg, const wire::Datagram& datagram) {
-  if (!running_) return;
+  if (!running_ || is_page_without(datagram.payload, running_->uid)) return;
   if (const auto notice = open_notice(datagram, running_->show.uid, platform_.keys.ring())) {
     if (notice->back() == kAsksKeepers) latest_.hear_question();
     if (device_) device_->hear_notice(leg, *notice);

@@ -1,6 +1,9 @@
 #include "nodes/notice.hpp"
 
+#include <endian.h>
+
 #include <algorithm>
+#include <cstring>
 #include <string>
 
 #include "control/codec.hpp"
@@ -98,6 +101,15 @@ void send_notice(const control::proto::LongNotice& notice, Uid show, const contr
 
 bool is_notice(Bytes payload) {
   return !content_in(payload, kMagic).empty() || !content_in(payload, kLongMagic).empty();
+}
+
+bool is_page_without(Bytes payload, Uid device) {
+  constexpr std::uint8_t kPageField = control::proto::LongNotice::kPageFieldNumber << 3 | 2;
+  const Bytes content = content_in(payload, kLongMagic);
+  if (content.size() <= kLongHeader || content[kLongHeader] != kPageField) return false;
+  // A uid is a fixed32, so a page that has the device has these four bytes.
+  const std::uint32_t little_endian = htole32(device);
+  return memmem(content.data(), content.size(), &little_endian, sizeof little_endian) == nullptr;
 }
 
 std::optional<Notice> open_notice(const wire::Datagram& datagram, Uid show, const control::Keyring& ring) {

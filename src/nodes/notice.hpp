@@ -40,6 +40,10 @@ void send_notice(const control::proto::LongNotice& notice, Uid show, const contr
 /// Of either length, and by its form alone.
 bool is_notice(Bytes payload);
 
+/// True for a page of a keeper's record that cannot name `device`. It checks no tag and decodes nothing: as a big plant
+/// starts, each device gets thousands of pages a second, and is on one in 25.
+bool is_page_without(Bytes payload, Uid device);
+
 /// Empty unless the notice is of this show, under one of these keys, and from the address that sent it first.
 std::optional<Notice> open_notice(const wire::Datagram& datagram, Uid show, const control::Keyring& ring);
 std::optional<control::proto::LongNotice> open_long_notice(const wire::Datagram& datagram, Uid show,
