@@ -29,7 +29,7 @@ enum class Answer : std::uint32_t { welcome, user_not_allowed, taken };
 
 struct Greeting {
   /// Of this message, and of the shared memory's layout.
-  static constexpr std::uint32_t kVersion = 1;
+  static constexpr std::uint32_t kVersion = 2;
 
   std::uint32_t version = kVersion;
   Answer answer = Answer::welcome;

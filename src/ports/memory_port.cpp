@@ -12,12 +12,22 @@
 namespace corvane::ports {
 namespace {
 
-/// Giving back the memory of a long backlog takes milliseconds, which the other ports cannot spare.
+/// Giving back the memory of a long backlog takes milliseconds, which the other ports cannot spare. But those threads
+/// may be starved, so there are only ever a few.
 void free_elsewhere(std::shared_ptr<MemoryLink> link) {
-  std::thread([last = std::move(link)]() mutable {
-    os::set_real_time_priority(0);
-    last.reset();
-  }).detach();
+  constexpr int kMostThreads = 4;
+  static std::atomic<int> threads = 0;
+  if (threads >= kMostThreads) return;
+  ++threads;
+  try {
+    std::thread([last = std::move(link)]() mutable {
+      os::set_real_time_priority(0);
+      last.reset();
+      --threads;
+    }).detach();
+  } catch (const std::system_error&) {
+    --threads;
+  }
 }
 
 /// What the two ends have in common.
@@ -166,7 +176,10 @@ class JackPort final : public MemoryPort {
   void attend(TrueTime now) override {
     if (link_ && (link_->control_bell().has_hung_up() || (watch_.has_fired() && link_->has_hung_up()))) {
       drop_link();
-      return call_again(now + Plug::kRetryInterval);
+      // Fresh memory is dear, and hundreds of nodes of another version would each ask for it again at once.
+      pause_ = now - plugged_in_at_ < kLongestPause ? std::clamp(2 * pause_, Plug::kRetryInterval, kLongestPause)
+                                                    : Plug::kRetryInterval;
+      return call_again(now + pause_);
     }
     if (!watch_.has_fired()) return;
     if (link_) {
@@ -175,12 +188,17 @@ class JackPort final : public MemoryPort {
       Result<std::shared_ptr<MemoryLink>> link = jack_->accept(is_enabled_);
       note(link ? "" : link.error().message);
       if (link && *link) take_up(std::move(*link));
+      plugged_in_at_ = now;
     }
     watch_.resume();
   }
 
+  static constexpr Duration kLongestPause = 500ms;
+
   std::unique_ptr<Jack> jack_;
   Poller::Watch watch_;
+  TrueTime plugged_in_at_;
+  Duration pause_{};  ///< between the last two plugs
 };
 
 class PlugPort final : public MemoryPort {

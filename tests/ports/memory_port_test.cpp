@@ -167,6 +167,23 @@ TEST_F(MemoryPorts, ASecondPlugIsRefusedUntilTheFirstHasGoneAndTheCarrierDropsBe
   EXPECT_TRUE(port->has_carrier());
 }
 
+TEST_F(MemoryPorts, APlugThatHangsUpAtOnceIsLetInLessAndLessOften) {
+  int links = 0;
+  for (const TrueTime end = now + 3s; now < end; ++links) {
+    Plug plug(path);
+    while (!plug_in(plug) && now < end) continue;
+  }
+  EXPECT_LE(links, 12);
+
+  Plug steady(path);
+  for (const TrueTime end = now + 2s; now < end; turn(*port)) steady.attend();
+  ASSERT_TRUE(port->has_carrier());
+  steady = Plug(path);
+  const TrueTime restarted = now;
+  ASSERT_TRUE(plug_in(steady));
+  EXPECT_LT(now - restarted, 20ms);
+}
+
 TEST_F(MemoryPorts, APlugWaitsForItsSwitchAndFindsItAgainAfterARestart) {
   Plug plug(path);
   ASSERT_TRUE(plug_in(plug));
