@@ -15,6 +15,7 @@ constexpr std::array<std::uint8_t, 16> kPrologue{"corvane trunk 1"};
 constexpr std::size_t kTypeAt = sizeof(Number);
 constexpr std::size_t kFieldAt = kTypeAt + 1;  ///< a hello's name for its key, or the counter of data
 constexpr std::size_t kHeaderBytes = kFieldAt + 8;
+constexpr std::size_t kHelloHeaderBytes = kHeaderBytes + 1;
 constexpr std::size_t kEchoBytes = 16;
 
 /// The listener may have restarted. If it has only stalled, the old session goes on.
@@ -36,14 +37,15 @@ Token token_in(Bytes bytes) {
   return token;
 }
 
-Bytes echo_of(Bytes hello) { return hello.subspan(kHeaderBytes, kEchoBytes); }
+Bytes echo_of(Bytes hello) { return hello.subspan(kHelloHeaderBytes, kEchoBytes); }
 
 }  // namespace
 
 Channel::Channel(Number number, std::vector<Key> keys, std::optional<wire::Endpoint> listener, std::size_t mtu,
-                 Transport& transport)
+                 Transport& transport, Suite best)
     : number_(number),
       keys_(std::move(keys)),
+      best_(best),
       calls_(listener.has_value()),
       mtu_(mtu),
       transport_(transport),
@@ -65,23 +67,24 @@ std::optional<Bytes> Channel::receive(Bytes datagram, wire::Endpoint from, Local
 
 void Channel::tend(LocalTime now) {
   if (!calls_ || (heard_at_ && now - *heard_at_ < kSilenceBeforeCalling)) return;
-  if (!call_) return call({}, now);
+  if (!call_) return call(Suite::chacha_poly, {}, now);
   if (now < call_->again_at) return;
-  if (keys_.size() > 1 && now - call_->began >= kBetweenKeys) {
+  const bool has_other_ways = keys_.size() > 1 || static_cast<Suite>(call_->hello[kHeaderBytes]) != Suite::chacha_poly;
+  if (has_other_ways && now - call_->began >= kBetweenKeys) {
     std::rotate(keys_.begin(), keys_.begin() + 1, keys_.end());
-    return call({}, now);
+    return call(Suite::chacha_poly, {}, now);
   }
   // The same hello, so that an answer counts however long the round trip is.
   call_->again_at = now + kBetweenHellos;
   transport_.send_now(*peer_, call_->hello);
 }
 
-void Channel::call(const Token& token, LocalTime now) {
-  call_ = Call{{keys_.front(), kPrologue, random_key()}, {}, now, now + kBetweenHellos};
+void Channel::call(Suite suite, const Token& token, LocalTime now) {
+  call_ = Call{{suite, keys_.front(), kPrologue, random_key()}, {}, now, now + kBetweenHellos};
   std::array<std::uint8_t, sizeof(Token) + 2> payload{};
   store_be(copy_bytes(token, payload.data()), static_cast<std::uint16_t>(mtu_));
   ByteWriter out(call_->hello);
-  out(number_, Type::hello, name_of(keys_.front()));
+  out(number_, Type::hello, name_of(keys_.front()), suite);
   call_->handshake.write(payload, out.take(payload.size() + Handshake::kOverhead));
   transport_.send_now(*peer_, call_->hello);
 }
@@ -94,9 +97,12 @@ bool Channel::hear_hello(Bytes hello, wire::Endpoint from) {
     transport_.send_now(from, offer_->welcome);
     return true;
   }
-  Handshake handshake(*key, kPrologue, random_key());
+  // A hello in a suite that this end lacks is for an earlier machine at this address.
+  const auto suite = static_cast<Suite>(hello[kHeaderBytes]);
+  if (suite > best_) return false;
+  Handshake handshake(suite, *key, kPrologue, random_key());
   std::array<std::uint8_t, sizeof(Token) + 2> payload{};
-  if (!handshake.read(hello.subspan(kHeaderBytes), payload)) return false;
+  if (!handshake.read(hello.subspan(kHelloHeaderBytes), payload)) return false;
 
   Offer offer{token_in<Hello>(hello)};
   const bool is_fresh = token_in<Token>(payload) == token_;
@@ -113,6 +119,7 @@ bool Channel::hear_hello(Bytes hello, wire::Endpoint from) {
     token_ = token_in<Token>(random_key());
   } else {
     out.append(token_);
+    out(best_);
   }
   transport_.send_now(from, out.written());
   return true;
@@ -124,12 +131,12 @@ bool Channel::hear_answer(Bytes answer, LocalTime arrived) {
   Type type{};
   in(type);
   const Bytes echo = in.take(kEchoBytes);
-  const bool is_retry = type == Type::retry && in.rest().size() == sizeof(Token);
+  const bool is_retry = type == Type::retry && in.rest().size() == sizeof(Token) + 1;
   if (!is_retry && (type != Type::welcome || answer.size() != sizeof(Welcome))) return false;
   if (!call_ || !std::ranges::equal(echo, echo_of(call_->hello))) {
     ++counts_.replayed;
   } else if (is_retry) {
-    call(token_in<Token>(in.rest()), arrived);
+    call(std::min(best_, static_cast<Suite>(in.rest().back())), token_in<Token>(in.rest()), arrived);
   } else {
     std::array<std::uint8_t, 2> agreed{};
     if (!call_->handshake.read(in.rest(), agreed)) return false;

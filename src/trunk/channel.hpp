@@ -2,8 +2,8 @@
 // NAT. The other listens, and answers wherever the caller's newest datagram came from.
 //
 //   header:   the trunk's number (4)  type (1)
-//   hello:    header  key's name (8)  Noise's first message, with  token (16)  MTU (2)
-//   retry:    header  the start of the hello's ephemeral key (16)  token (16)
+//   hello:    header  key's name (8)  suite (1)  Noise's first message, with  token (16)  MTU (2)
+//   retry:    header  the start of the hello's ephemeral key (16)  token (16)  the listener's best suite (1)
 //   welcome:  header  the start of the hello's ephemeral key (16)  Noise's second message, with  MTU (2)
 //   data:     header  counter (8)  encrypted content  tag (16)
 //
@@ -52,7 +52,7 @@ class Channel {
 
   /// With a `listener`, this end calls that address, and tries its `keys` in turn. `mtu` includes the IP header.
   Channel(Number number, std::vector<Key> keys, std::optional<wire::Endpoint> listener, std::size_t mtu,
-          Transport& transport);
+          Transport& transport, Suite best = best_suite());
 
   /// The content of an authentic datagram that has not come before, until the next call. It may begin a session.
   std::optional<Bytes> receive(Bytes datagram, wire::Endpoint from, LocalTime arrived);
@@ -74,7 +74,7 @@ class Channel {
 
  private:
   using Token = std::array<std::uint8_t, 16>;
-  using Hello = std::array<std::uint8_t, 13 + Handshake::kOverhead + sizeof(Token) + 2>;
+  using Hello = std::array<std::uint8_t, 14 + Handshake::kOverhead + sizeof(Token) + 2>;
   using Welcome = std::array<std::uint8_t, 21 + Handshake::kOverhead + 2>;
 
   struct Session {
@@ -99,7 +99,7 @@ class Channel {
     Session session;
   };
 
-  void call(const Token& token, LocalTime now);
+  void call(Suite suite, const Token& token, LocalTime now);
   bool hear_hello(Bytes hello, wire::Endpoint from);
   bool hear_answer(Bytes answer, LocalTime arrived);
   std::optional<Bytes> hear_data(Bytes datagram, wire::Endpoint from, LocalTime arrived);
@@ -107,6 +107,7 @@ class Channel {
 
   Number number_;
   std::vector<Key> keys_;  ///< a caller uses the first
+  Suite best_;
   bool calls_;
   std::size_t mtu_;
   Transport& transport_;

@@ -1,7 +1,5 @@
 #include "trunk/noise.hpp"
 
-#include <sodium.h>
-
 #include <algorithm>
 #include <initializer_list>
 #include <string_view>
@@ -11,9 +9,7 @@
 namespace corvane::trunk {
 namespace {
 
-constexpr std::string_view kProtocol = "Noise_NNpsk0_25519_ChaChaPoly_SHA256";
-
-static_assert(kTagBytes == crypto_aead_chacha20poly1305_ietf_ABYTES);
+static_assert(kTagBytes == crypto_aead_chacha20poly1305_ietf_ABYTES && kTagBytes == crypto_aead_aes256gcm_ABYTES);
 
 Key sha256(std::initializer_list<Bytes> parts) {
   crypto_hash_sha256_state state;
@@ -44,10 +40,21 @@ std::array<Key, Count> hkdf(const Key& chaining_key, Bytes material) {
   return outputs;
 }
 
-/// §12.3: four zeros, and then the number with its least byte first.
-std::array<std::uint8_t, crypto_aead_chacha20poly1305_ietf_NPUBBYTES> nonce_bytes(std::uint64_t nonce) {
-  std::array<std::uint8_t, crypto_aead_chacha20poly1305_ietf_NPUBBYTES> bytes{};
-  store_be(&bytes[4], __builtin_bswap64(nonce));
+/// §5.2: a name that fits in a hash stands for itself.
+Key first_hash(Suite suite) {
+  const std::string_view name =
+      suite == Suite::aes_gcm ? "Noise_NNpsk0_25519_AESGCM_SHA256" : "Noise_NNpsk0_25519_ChaChaPoly_SHA256";
+  const Bytes bytes(reinterpret_cast<const std::uint8_t*>(name.data()), name.size());
+  if (bytes.size() > sizeof(Key)) return sha256({bytes});
+  Key hash{};
+  copy_bytes(bytes, hash.data());
+  return hash;
+}
+
+/// §12.3 and §12.4: four zeros, and then the number, which only AES-GCM has with its greatest byte first.
+std::array<std::uint8_t, 12> nonce_bytes(Suite suite, std::uint64_t nonce) {
+  std::array<std::uint8_t, 12> bytes{};
+  store_be(&bytes[4], suite == Suite::aes_gcm ? nonce : __builtin_bswap64(nonce));
   return bytes;
 }
 
@@ -65,22 +72,40 @@ Key random_key() {
   return key;
 }
 
+Suite best_suite() {
+  start_sodium();
+  return crypto_aead_aes256gcm_is_available() != 0 ? Suite::aes_gcm : Suite::chacha_poly;
+}
+
+Cipher::Cipher(Suite suite, const Key& key) : suite_(suite), key_(key) {
+  CORVANE_ASSERT(suite <= best_suite());
+  if (suite == Suite::aes_gcm) crypto_aead_aes256gcm_beforenm(&expanded_, key.data());
+}
+
 void Cipher::encrypt(std::uint64_t nonce, Bytes plain, MutableBytes out, Bytes associated) const {
   CORVANE_ASSERT(out.size() == plain.size() + kTagBytes);
-  crypto_aead_chacha20poly1305_ietf_encrypt(out.data(), nullptr, plain.data(), plain.size(), associated.data(),
-                                            associated.size(), nullptr, nonce_bytes(nonce).data(), key.data());
+  const auto by = [&](auto function, const auto* key) {
+    function(out.data(), nullptr, plain.data(), plain.size(), associated.data(), associated.size(), nullptr,
+             nonce_bytes(suite_, nonce).data(), key);
+  };
+  suite_ == Suite::aes_gcm ? by(crypto_aead_aes256gcm_encrypt_afternm, &expanded_)
+                           : by(crypto_aead_chacha20poly1305_ietf_encrypt, key_.data());
 }
 
 bool Cipher::decrypt(std::uint64_t nonce, Bytes sealed, MutableBytes out, Bytes associated) const {
   CORVANE_ASSERT(out.size() + kTagBytes == sealed.size());
-  return crypto_aead_chacha20poly1305_ietf_decrypt(out.data(), nullptr, nullptr, sealed.data(), sealed.size(),
-                                                   associated.data(), associated.size(), nonce_bytes(nonce).data(),
-                                                   key.data()) == 0;
+  const auto by = [&](auto function, const auto* key) {
+    return function(out.data(), nullptr, nullptr, sealed.data(), sealed.size(), associated.data(), associated.size(),
+                    nonce_bytes(suite_, nonce).data(), key) == 0;
+  };
+  return suite_ == Suite::aes_gcm ? by(crypto_aead_aes256gcm_decrypt_afternm, &expanded_)
+                                  : by(crypto_aead_chacha20poly1305_ietf_decrypt, key_.data());
 }
 
-Handshake::Handshake(const Key& shared_key, Bytes prologue, const Key& ephemeral) : ephemeral_(ephemeral) {
+Handshake::Handshake(Suite suite, const Key& shared_key, Bytes prologue, const Key& ephemeral)
+    : suite_(suite), ephemeral_(ephemeral) {
   start_sodium();
-  hash_ = chaining_key_ = sha256({{reinterpret_cast<const std::uint8_t*>(kProtocol.data()), kProtocol.size()}});
+  hash_ = chaining_key_ = first_hash(suite);
   mix_hash(prologue);
   // The token "psk". The "e" that follows it replaces the cipher's key.
   const std::array<Key, 2> outputs = hkdf<2>(chaining_key_, shared_key);
@@ -93,7 +118,7 @@ void Handshake::mix_hash(Bytes data) { hash_ = sha256({hash_, data}); }
 void Handshake::mix_key(Bytes material) {
   const std::array<Key, 2> outputs = hkdf<2>(chaining_key_, material);
   chaining_key_ = outputs[0];
-  cipher_.key = outputs[1];
+  cipher_ = {suite_, outputs[1]};
 }
 
 // The token "e" as §9.2 has it, and in the second message "ee".
@@ -134,7 +159,7 @@ bool Handshake::read(Bytes message, MutableBytes payload) {
 Handshake::Ciphers Handshake::split() const {
   CORVANE_ASSERT(messages_ == 2);
   const std::array<Key, 2> keys = hkdf<2>(chaining_key_, {});
-  return initiates_ ? Ciphers{{keys[0]}, {keys[1]}} : Ciphers{{keys[1]}, {keys[0]}};
+  return {{suite_, keys[initiates_ ? 0 : 1]}, {suite_, keys[initiates_ ? 1 : 0]}};
 }
 
 }  // namespace corvane::trunk

@@ -28,7 +28,7 @@ bool is_within(std::optional<LocalTime> time, Duration span, LocalTime now) { re
 
 // The tunnel makes room for twice the load that it is told of.
 Trunk::Trunk(const Settings& settings, Transport& transport, Deliver deliver)
-    : channel_(settings.number, settings.keys, settings.listener, settings.mtu, transport),
+    : channel_(settings.number, settings.keys, settings.listener, settings.mtu, transport, settings.suite),
       deliver_(std::move(deliver)),
       spec_{.patience = settings.latency, .bytes_per_second = static_cast<double>(settings.bits_per_second) / 8 / 2} {
   make_tunnel(settings.mtu - kDatagramOverhead);

@@ -21,6 +21,7 @@ struct Settings {
   std::size_t mtu = 1500;                      ///< the ends agree on the smaller
   Duration latency = 100ms;                    ///< after which a lost frame is no longer asked for
   std::int64_t bits_per_second = 800'000'000;  ///< the most that it is expected to carry, each way
+  Suite suite = best_suite();                  ///< the ends agree on the lesser
 };
 
 class Trunk {

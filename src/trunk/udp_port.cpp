@@ -18,6 +18,9 @@ constexpr std::size_t kMostWaitingStamps = 64;
 /// With less, a switch that is kept off its core for so long loses what then has to be repaired.
 constexpr Duration kLeastBuffered = 20ms;
 
+/// However much junk comes, it wakes an idle switch no more often than this, or than its tick.
+constexpr Duration kBetweenWakes = 1ms;
+
 constexpr Duration kBetweenWarnings = 10s;
 
 std::size_t bytes_in(Duration span, const Settings& settings) {
@@ -69,7 +72,11 @@ class UdpPort final : public ports::Port {
   }
 
   TrueTime prepare_to_sleep() override {
-    if (watch_.has_fired()) watch_.resume();
+    if (watch_.has_fired()) {
+      if (now_ < resumed_ + kBetweenWakes) return now_;
+      watch_.resume();
+      resumed_ = now_;
+    }
     return socket_->holds_datagrams() ? now_ : TrueTime::never();
   }
 
@@ -108,10 +115,9 @@ class UdpPort final : public ports::Port {
     if (trunk_.has_carrier() == had_carrier_ && now < warning_due_) return;
     const Trunk::Status status = trunk_.status();
     if (trunk_.has_carrier() && !had_carrier_) {
-      spdlog::info("the trunk {} is up, to {}:{}, with a round trip of {:.2f} ms", name_,
+      spdlog::info("the trunk {} leads to {}:{}, with a round trip of {:.2f} ms", name_,
                    wire::dotted(status.peer->address), status.peer->port, milliseconds(*status.round_trip));
     }
-    if (!trunk_.has_carrier() && had_carrier_) spdlog::warn("the trunk {} is down", name_);
     had_carrier_ = trunk_.has_carrier();
     if (now < warning_due_) return;
     warning_due_ = now + kBetweenWarnings;
@@ -133,6 +139,7 @@ class UdpPort final : public ports::Port {
   bool is_enabled_ = true;
 
   TrueTime now_;  ///< of the turn
+  TrueTime resumed_;
   Receiver* receiver_ = nullptr;
   std::size_t delivered_ = 0;
   boost::circular_buffer<Departure> departures_{kMostWaitingStamps};

@@ -174,6 +174,17 @@ TEST(Trunk, ConnectsWhileOnlyOneEndHasBeenGivenANewKey) {
   }
 }
 
+TEST(Trunk, UsesAesOnlyIfBothEndsHaveIt) {
+  for (int lacking = 0; lacking < 3; ++lacking) {
+    Cable cable;
+    if (lacking > 0) (lacking == 1 ? cable.caller : cable.listener).settings.suite = Suite::chacha_poly;
+    cable.caller.records = true;
+    cable.connect();
+    const Buffer& second_hello = cable.caller.recorded.at(1).bytes;
+    EXPECT_EQ(static_cast<Suite>(second_hello.at(13)), lacking == 0 ? best_suite() : Suite::chacha_poly);
+  }
+}
+
 TEST(Trunk, ConnectsThroughHeavyLossAndOverALongPath) {
   for (std::uint64_t seed = 0; seed < 50; ++seed) {
     Cable cable(seed);
