@@ -30,3 +30,6 @@ add_executable(jack_meter jack_meter.cpp)
 target_link_libraries(jack_meter PRIVATE PkgConfig::jack)
 
 add_executable(bare_pair bare_pair.cpp)
+
+add_executable(trunk_cost trunk_cost.cpp)
+target_link_libraries(trunk_cost PRIVATE corvane_trunk)
