@@ -54,7 +54,8 @@ bool Jack::allows(const Descriptor& plug) const {
   ucred peer{};
   socklen_t size = sizeof peer;
   return getsockopt(plug.number(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
-         (os::owns_this_program(peer.uid) || std::ranges::count(options_.users, peer.uid) > 0);
+         (os::owns_this_program(peer.uid) || std::ranges::count(options_.users, peer.uid) > 0 ||
+          peer.gid == options_.group);
 }
 
 Result<std::shared_ptr<MemoryLink>> Jack::accept(bool enabled) {

@@ -254,6 +254,22 @@ TEST_F(MemoryPorts, OnlyTheUsersThatWereNamedMayPlugIn) {
   }
 }
 
+TEST_F(MemoryPorts, AnyUserMayPlugInWithTheGroupThatWasNamed) {
+  constexpr gid_t kNamed = 60'001;
+  if (geteuid() != 0) GTEST_SKIP() << "only root can be another user";
+  ASSERT_EQ(chmod(scratch.path().c_str(), 0711), 0);
+  std::filesystem::current_path(scratch.path());
+  const std::unique_ptr<Jack> jack = Jack::open("guarded", {.group = kNamed}).value();
+  const gid_t own = getegid();
+  for (const gid_t group : {kNamed, kNamed + 1}) {
+    Plug plug("guarded");
+    ASSERT_TRUE(setegid(group) == 0 && seteuid(60'005) == 0);
+    plug.attend();
+    ASSERT_TRUE(seteuid(0) == 0 && setegid(own) == 0);
+    EXPECT_EQ(jack->accept().value() != nullptr, group == kNamed);
+  }
+}
+
 TEST_F(MemoryPorts, APlugCannotShrinkTheMemoryUnderTheSwitch) {
   Plug plug(path);
   ASSERT_TRUE(plug_in(plug));
