@@ -47,6 +47,7 @@ void get_keys(Service& service, const Call& call) {
       [&service, call](const control::KeyProgress& keys) {
         Json waiting_for = Json::array();
         for (const NodeId node : keys.waiting_for) waiting_for.push_back(service.show.nodes[node].name);
+        for (const std::string& name : keys.waiting_for_switches) waiting_for.push_back(name);
         call.answer({{"newest", keys.newest},
                      {"in_use", keys.in_use},
                      {"oldest_accepted", keys.oldest_accepted},

@@ -30,6 +30,7 @@ std::unique_ptr<platform::Host> assemble_host(const Boot& boot, const platform::
     config.routing.has_foreign_switches = boot.file->any_address && !boot.has_our_switches;
     config.routing.compiler.read_old_copy = migration::converted_copy;
     config.routing.compiler.is_rehearsal = !config.routing.has_foreign_switches;
+    config.routing.machine_switches = boot.machine_switches;
     config.discovers = guests == Guests::possible;
     auto controller = std::make_unique<nodes::Controller>(std::move(config), platform, network);
     if (desk) *desk = &controller->desk();

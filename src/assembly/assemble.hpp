@@ -26,6 +26,7 @@ struct Boot {
   std::filesystem::path folder{};                                   ///< of its show file, if it read one
   bool has_our_switches = false;  ///< though its file may leave addresses open, as in a rehearsal with edits
   std::string place{};            ///< in a rehearsal, its node's name in the file, if the box has another
+  std::vector<std::string> machine_switches{};  ///< for a controller: see control::uid_of_machine_switch()
 };
 
 control::ShowClientSettings client_settings(const Boot& boot);

@@ -38,6 +38,7 @@ struct Arguments {
   double evidence_mib = 64;
   std::filesystem::path config;
   std::string keys;  ///< the text of a key file, from the config file
+  std::vector<std::string> machine_switches;
   bool verbose = false;
   bool log_json = false;
   RunNative run;
@@ -190,6 +191,7 @@ Result<Exit> run_native(const std::string& name, ControllerArguments& office, co
     return fail("a controller needs --show FILE, for a store that has no show yet");
   assembly::Boot boot{name, controls ? show::Role::controller : show::Role::device};
   if (arguments.command == "grandmaster") boot.role = show::Role::grandmaster;
+  boot.machine_switches = arguments.machine_switches;
 
   native::Options options = arguments.options;
   const Result<> placed = arguments.is_whole_box ? place_state(name, arguments, office, options) : Result<>();
@@ -278,6 +280,14 @@ NativeAction declare_native(CLI::App& options, assembly::OpenServices open_servi
         ->type_name("DIR");
   options.add_option("--key", world.key_file, "Its key file, from `corvane key`")->type_name("FILE");
   if (arguments->command != "controller") options.add_option("--keys", arguments->keys)->group("");
+  if (arguments->command == "controller") {
+    options
+        .add_option("--machine-switches", arguments->machine_switches,
+                    "The switches of `corvane deploy`, which it gives new keys too")
+        ->type_name("NAME,...")
+        ->delimiter(',')
+        ->allow_extra_args(false);
+  }
   if (arguments->command == "grandmaster") {
     options.add_option("--disk", world.disk, "A file for what the controllers send it");
     options.add_option(

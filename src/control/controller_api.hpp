@@ -164,6 +164,7 @@ struct KeyProgress {
   std::vector<NodeId> waiting_for;  ///< nodes that have not saved the newest, or have not dropped the retired
   std::string trouble;              ///< with the key file, for people
   std::uint32_t plant_id = 0;       ///< see Keyring
+  std::vector<std::string> waiting_for_switches{};  ///< of machines, which are no nodes
 };
 
 /// A receiver's table has a new version in the store.

@@ -29,7 +29,7 @@ Controller::Controller(ControllerSettings settings, std::uint64_t entropy, Outle
       outlet_(outlet),
       now_(std::move(now)),
       transport_(uid_, outlet),
-      key_server_(outlet.keys(), transport_, now_()),
+      key_server_(outlet.keys(), transport_, now_(), settings.machine_switches),
       sends_beacons_(settings.sends_beacons),
       has_foreign_switches_(settings.has_foreign_switches),
       is_first_(settings.is_first),
@@ -146,9 +146,14 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::I
   const bool is_stale = doubted && !challenges_.is_fresh(delivery.from, *doubted);
   if (is_stale) challenge = challenges_.challenge(delivery.from, *doubted);
   if (key_server_.hear(leg, delivery, is_stale, arrived) != KeyServer::Standing::member) return false;
-  first_heard_ = std::min(first_heard_, arrived);
+  const bool is_machine_switch = key_server_.is_machine_switch(delivery.from);
+  if (!is_machine_switch) first_heard_ = std::min(first_heard_, arrived);
   if (challenge) key_server_.send(delivery.from, *challenge);
   if (is_stale) return true;
+  if (is_machine_switch) {
+    has_proved_source_ = doubted != nullptr && challenges_.accept(delivery.from, leg, *doubted);
+    return true;
+  }
   // A new leader must learn the show from the boxes, which would else report only within a second.
   if (term_ && delivery.message && !term_->show().boxes().find(delivery.signer.holder)) {
     const Member* member = nodes_.contains(delivery.from) ? member_at(nodes_.at(delivery.from)) : nullptr;

@@ -28,6 +28,7 @@ struct ControllerSettings {
   bool sends_beacons = false;         ///< because addresses are not fixed
   bool has_foreign_switches = false;  ///< which have no keys
   bool is_first = true;               ///< of its file's controllers. No other leads unasked from a store of its own
+  std::vector<std::string> machine_switches{};
 };
 
 /// A turn is any number of on_*() and ControllerApi calls, then run().

@@ -21,11 +21,21 @@ std::uint64_t mark_of(const KeyGeneration& generation) {
 
 }  // namespace
 
-KeyServer::KeyServer(KeyStore& keys, ControlTransport& courier, LocalTime now)
-    : keys_(keys), transport_(courier), in_use_(keys.ring().oldest().number), started_(now), review_at_(now) {}
+// A datagram from the holder itself would be a box that asks for a place.
+Uid uid_of_machine_switch(const std::string& name) { return holder_of("switch " + name); }
+
+KeyServer::KeyServer(KeyStore& keys, ControlTransport& courier, LocalTime now,
+                     const std::vector<std::string>& machine_switches)
+    : keys_(keys), transport_(courier), in_use_(keys.ring().oldest().number), started_(now), review_at_(now) {
+  for (const std::string& name : machine_switches) {
+    machine_switches_[uid_of_machine_switch(name)] = name;
+    peers_[uid_of_machine_switch(name)] = {.member = {{holder_of(name)}}, .signer = {holder_of(name)}};
+  }
+}
 
 void KeyServer::set_members(const CompiledShow& show, Uid own, bool has_foreign_switches) {
   std::map<Uid, Peer> before = std::exchange(peers_, {});
+  for (const auto& [uid, name] : machine_switches_) peers_[uid] = before[uid];
   for (const Member& member : show.members) {
     const bool controls = member.role == Member::Role::controller;
     if (member.uid == own || (controls ? member.removed : member.boxes.empty())) continue;
@@ -197,7 +207,9 @@ KeyProgress KeyServer::progress() const {
   for (const auto& [node, peer] : peers_) {
     const bool lacks = peer.reported.saved < progress.newest;
     const bool keeps_retired = !peer.member.is_controller() && peer.reported.oldest < oldest_accepted_;
-    if (is_waited_for(peer) && (lacks || keeps_retired)) progress.waiting_for.push_back(node);
+    if (!is_waited_for(peer) || !(lacks || keeps_retired)) continue;
+    is_machine_switch(node) ? progress.waiting_for_switches.push_back(machine_switches_.at(node))
+                            : progress.waiting_for.push_back(node);
   }
   return progress;
 }

@@ -13,6 +13,9 @@
 
 namespace corvane::control {
 
+/// The switches that `corvane deploy` gives each machine are in no show. They sign PTP, so they need its keys too.
+Uid uid_of_machine_switch(const std::string& name);
+
 /// The generations in use are those of the running version, so a box that it has removed never gets a later one.
 class KeyServer {
  public:
@@ -22,7 +25,10 @@ class KeyServer {
     std::uint64_t mark = 0;  ///< names the key of `in_use`, and does not give it away. Zero stands for any key
   };
 
-  KeyServer(KeyStore& keys, ControlTransport& courier, LocalTime now);
+  KeyServer(KeyStore& keys, ControlTransport& courier, LocalTime now,
+            const std::vector<std::string>& machine_switches = {});
+
+  bool is_machine_switch(Uid uid) const { return machine_switches_.contains(uid); }
 
   /// `own` is this controller. Other makers' switches have no keys.
   void set_members(const CompiledShow& show, Uid own, bool has_foreign_switches);
@@ -93,6 +99,7 @@ class KeyServer {
 
   KeyStore& keys_;
   ControlTransport& transport_;
+  std::map<Uid, std::string> machine_switches_;
   std::map<Uid, Peer> peers_;
   Generation in_use_;
   Generation oldest_accepted_ = 0;
