@@ -13,9 +13,10 @@ set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME rack)
 install(TARGETS corvane-rack DESTINATION bin)
 install(FILES deploy/60-corvane-ptp.rules DESTINATION lib/udev/rules.d)
 install(FILES deploy/60-corvane.sysctl DESTINATION lib/sysctl.d RENAME 60-corvane.conf)
-install(DIRECTORY deploy/ DESTINATION ${units} FILES_MATCHING PATTERN corvane-*.service PATTERN *.conf)
+install(DIRECTORY deploy/ DESTINATION ${units} FILES_MATCHING PATTERN corvane-*.service PATTERN *.conf
+  PATTERN corvane-switch.service EXCLUDE)
 # The same units as templates, for a machine to which `corvane deploy` gives several nodes.
-foreach(role device grandmaster controller)
+foreach(role device grandmaster controller switch)
   install(FILES deploy/corvane-${role}.service DESTINATION ${units} RENAME corvane-${role}@.service)
 endforeach()
 install(FILES README.md CHANGELOG.md CONTRIBUTING.md packages.txt DESTINATION ${documents})

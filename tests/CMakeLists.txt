@@ -78,6 +78,13 @@ set_target_properties(jack_stopwatch PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJE
 add_library(slow_sync MODULE probe/slow_sync.cpp)
 set_target_properties(slow_sync PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
+# A bad path between machines, and a crystal for each. blackbox/test_trunks.py uses both.
+add_executable(rough_path probe/rough_path.cpp)
+target_link_libraries(rough_path PRIVATE corvane_trunk)
+add_library(detuned_clock MODULE probe/detuned_clock.cpp)
+set_target_properties(rough_path detuned_clock PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}
+                                                          LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
 # An ALSA plug-in that models a sound card. blackbox/model_card.py names it to ALSA.
 add_library(model_card MODULE probe/model_card.cpp)
 target_compile_definitions(model_card PRIVATE PIC)

@@ -38,6 +38,11 @@ Result<> set_option(CLI::App& options, std::string_view key, const toml::node& v
 
 }  // namespace
 
+Result<> read_config_line(std::string_view line, CLI::App& options) {
+  const toml::table table = toml::parse(line);
+  return set_option(options, table.begin()->first.str(), table.begin()->second);
+}
+
 Result<> read_config_file(const std::filesystem::path& file, CLI::App& options) {
   std::ifstream text(file);
   if (!text) return refused("read " + file.string());

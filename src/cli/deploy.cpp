@@ -4,9 +4,12 @@
 
 #include <memory>
 
+#include "cli/config_file.hpp"
+#include "cli/node.hpp"
 #include "cli/plan.hpp"
 #include "cli/show_options.hpp"
 #include "deploy/folder.hpp"
+#include "show/words.hpp"
 
 namespace corvane::cli {
 namespace {
@@ -17,6 +20,36 @@ struct Arguments {
   std::filesystem::path out;
   bool is_first = false;
 };
+
+/// As each node would when it starts.
+Result<> check_options(const show::Show& show, const show::Machines& machines) {
+  for (const show::Node& node : show.nodes) {
+    if (node.role == show::Role::network_switch || node.role == show::Role::wall_socket) continue;
+    const Result<std::vector<std::string>> lines = deploy::options_of(machines, node.name);
+    if (!lines) return tl::unexpected(lines.error());
+    if (lines->empty()) continue;
+    CLI::App command("", std::string(show::word_for(node.role, show::kRoleWords)));
+    const Action unused = declare_node(command);
+    for (const std::string& line : *lines) {
+      if (const Result<> read = read_config_line(line, command); !read)
+        return fail("the options of {}: {}", node.name, read.error().message);
+    }
+  }
+  return {};
+}
+
+void print_restarts(const deploy::Deployment& deployment) {
+  if (deployment.was_joined_otherwise) {
+    fmt::print(
+        "The machines were joined in another way before. Copy all the folders, and restart corvane.target on all "
+        "together.\n");
+  } else if (!deployment.changed_switches.empty()) {
+    fmt::print(
+        "The switches have changed on {}. After copying, restart corvane-switch@red on each, and once red is whole "
+        "again, corvane-switch@blue.\n",
+        fmt::join(deployment.changed_switches, ", "));
+  }
+}
 
 Exit print_next_steps(const deploy::Deployment& deployment, const std::filesystem::path& out) {
   for (std::size_t machine = 0; machine < deployment.placement.size(); ++machine) {
@@ -31,6 +64,7 @@ Exit print_next_steps(const deploy::Deployment& deployment, const std::filesyste
       "Have browsers trust {}, and give it to commands on other machines as --ca.\n",
       fmt::join(deployment.controller_urls(), " or "), (out / "tokens").string(), (out / "authority.crt").string());
   if (deployment.etcd_members() > 0) fmt::print("The first three machines also need etcd-server and curl.\n");
+  print_restarts(deployment);
   return Exit::ok;
 }
 
@@ -49,7 +83,9 @@ Action declare_deploy(CLI::App& options) {
     return given->show.load().and_then([&](const show::Show& show) {
       return show::load_machines(given->machines)
           .and_then([&](const show::Machines& machines) {
-            return deploy::write_deployment(show, machines, given->out, given->is_first);
+            return check_options(show, machines).and_then([&] {
+              return deploy::write_deployment(show, machines, given->out, given->is_first);
+            });
           })
           .map([&](const deploy::Deployment& deployment) { return print_next_steps(deployment, given->out); });
     });

@@ -1,6 +1,7 @@
 #include "cli/switch.hpp"
 
 #include <pwd.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <charconv>
@@ -16,6 +17,7 @@
 #include "show/load.hpp"
 #include "show/names.hpp"
 #include "show/tree.hpp"
+#include "switching/machine_plan.hpp"
 
 namespace corvane::cli {
 namespace {
@@ -26,6 +28,7 @@ struct Arguments {
   std::vector<std::string> names;
   std::string network;
   fs::path show;
+  fs::path machine;
   fs::path sockets;
   fs::path keys;
   fs::path disks;
@@ -33,6 +36,7 @@ struct Arguments {
   std::vector<std::string> interfaces;
   std::optional<int> tick_us;
   fs::path config;
+  bool allows_own_group = false;
   bool insecure = false;
   bool log_json = false;
   bool verbose = false;
@@ -60,6 +64,7 @@ Result<std::vector<NodeId>> find_switches(const show::Show& show, const Argument
 
 Result<switching::Cabling> read_cabling(const Arguments& arguments) {
   switching::Cabling cabling{arguments.sockets};
+  if (arguments.allows_own_group) cabling.group = getegid();
   for (const std::string& name : arguments.users) {
     uid_t number = 0;
     const auto [end, error] = std::from_chars(name.data(), name.data() + name.size(), number);
@@ -118,7 +123,7 @@ Result<Exit> run_until_stopped(std::vector<switching::SwitchPlan> plans, Duratio
   set_up_log(arguments.network.empty() ? plans.front().name : arguments.network, arguments);
   const char* state = std::getenv("STATE_DIRECTORY");
   for (switching::SwitchPlan& plan : plans) {
-    const Result<control::Keyring> keys = load_keys(plan.name, arguments);
+    const Result<control::Keyring> keys = plan.keys.is_secret() ? plan.keys : load_keys(plan.name, arguments);
     if (!keys) return tl::unexpected(keys.error());
     plan.keys = *keys;
     plan.disks = arguments.disks.empty() && state != nullptr ? state : arguments.disks;
@@ -156,6 +161,24 @@ Result<Exit> run_from_show(const Arguments& arguments, const SwitchHooks& hooks)
   return run_until_stopped(std::move(*plans), switching::tick_for(show::latencies(*show).shortest), arguments, hooks);
 }
 
+Result<Exit> run_for_machine(const Arguments& arguments, const SwitchHooks& hooks) {
+  if (!arguments.names.empty() || !arguments.network.empty() || !arguments.keys.empty() ||
+      !arguments.interfaces.empty())
+    return fail("the file of --machine has the switch's name, network, keys and ports; give none of those beside it");
+  if (arguments.show.empty() || arguments.sockets.empty())
+    return fail("a switch needs --show FILE, and --sockets DIR for its nodes to plug into");
+  const Result<switching::Cabling> cabling = read_cabling(arguments);
+  if (!cabling) return tl::unexpected(cabling.error());
+  const Result<show::Show> show = show::load_show(arguments.show, {.any_address = true, .wavs_may_be_missing = true});
+  if (!show) return tl::unexpected(show.error());
+  native::LogTime::set_time_zone(show->timing.time_zone_minutes);
+  Result<switching::SwitchPlan> plan = deploy::load_machine_switch(arguments.machine).and_then([&](const auto& own) {
+    return switching::plan_machine_switch(*show, own, *cabling);
+  });
+  if (!plan) return tl::unexpected(plan.error());
+  return run_until_stopped({std::move(*plan)}, switching::tick_for(show::latencies(*show).shortest), arguments, hooks);
+}
+
 }  // namespace
 
 Result<show::Show> load_show_for_switches(const fs::path& file) {
@@ -173,6 +196,11 @@ Action declare_switch_with(CLI::App& options, const SwitchHooks& hooks) {
   options.add_option("NAME", arguments->names, "Switches of one network, by their names in the show")->delimiter(',');
   options.add_option("--network", arguments->network, "All the switches of this network, in place of names")
       ->check(CLI::IsMember({"red", "blue"}));
+  options
+      .add_option(
+          "--machine", arguments->machine,
+          "In place of the show's switches, one machine's own, with its trunks. `corvane deploy` writes the file")
+      ->type_name("FILE");
   options.add_option("--show", arguments->show, "The show file, which says what is on each port")->type_name("FILE");
   options
       .add_option("--sockets", arguments->sockets, "A folder for the sockets that nodes and lower switches plug into")
@@ -180,6 +208,8 @@ Action declare_switch_with(CLI::App& options, const SwitchHooks& hooks) {
   options.add_option("--user", arguments->users, "A user who may plug in, besides this program's own and root")
       ->delimiter(',')
       ->allow_extra_args(false);
+  options.add_flag("--own-group", arguments->allows_own_group,
+                   "Programs that run with this one's group may plug in too");
   options.add_option("--interface", arguments->interfaces, "Put a link on a real interface, such as amp-1.red=eth1")
       ->type_name("LINK=INTERFACE")
       ->delimiter(',')
@@ -206,7 +236,7 @@ Action declare_switch_with(CLI::App& options, const SwitchHooks& hooks) {
         !read)
       return tl::unexpected(read.error());
     if (const auto ran = hooks.run_instead ? hooks.run_instead(arguments->names) : std::nullopt) return *ran;
-    return run_from_show(*arguments, hooks);
+    return arguments->machine.empty() ? run_from_show(*arguments, hooks) : run_for_machine(*arguments, hooks);
   };
 }
 

@@ -4,8 +4,11 @@
 
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "deploy/overlay.hpp"
+#include "deploy/switches.hpp"
+#include "deploy/tree.hpp"
 #include "os/key_file.hpp"
 #include "show/export.hpp"
 #include "show/file/document.hpp"
@@ -26,7 +29,15 @@ constexpr char kTokens[] = "tokens";
 
 Result<> check_names(const show::Show& show, const show::Machines& machines) {
   std::vector<std::string_view> names;
-  for (const show::Machine& machine : machines.list) names.insert(names.end(), {machine.name, machine.host});
+  for (const show::Machine& machine : machines.list) {
+    names.insert(names.end(), {machine.name, machine.host});
+    if (!machine.outside_host.empty()) names.emplace_back(machine.outside_host);
+    for (const Leg leg : kLegs) {
+      if (joining_of(machines) != Joining::trunks || !show::find_box(show, switch_name(machine, leg))) continue;
+      return fail("a node and a switch of the machine {} would both be called {}; rename one", machine.name,
+                  switch_name(machine, leg));
+    }
+  }
   for (const show::Node& node : show.nodes) names.emplace_back(node.name);
   for (const std::string_view name : names) {
     if (Result<> plain = check_name(name); !plain) return plain;
@@ -66,14 +77,16 @@ struct Service {
   std::string name;
   std::string machine;
   Names former_names;  ///< of its node, oldest first
+  std::optional<std::uint32_t> number{};
 };
 using Services = std::map<std::string, Service>;  ///< by their nodes' names
 
 /// What the nodes of a show have from the last deployment.
 struct Earlier {
   Homes homes;
-  show::Show installed;             ///< see Deployment::show
-  std::vector<Names> former_names;  ///< by node
+  show::Show installed;                  ///< see Deployment::show
+  std::vector<Names> former_names;       ///< by node
+  std::vector<std::uint32_t> numbers{};  ///< see Deployment::numbers
 };
 
 /// The index of f7a7247f lists no former names, but the controller's copy of the show has each node's last.
@@ -127,7 +140,9 @@ Services kept_services(const Json& index, const show::Show& show) {
   for (const Json& machine : index.at("machines")) {
     for (const Json& node : machine.at("nodes")) {
       const std::string name = node.at("name");
-      services[node.value("renamed_to", name)] = {name, machine.at("name"), node.value("former_names", Names{})};
+      Service& service = services[node.value("renamed_to", name)];
+      service = {name, machine.at("name"), node.value("former_names", Names{})};
+      if (node.contains("number")) service.number = node.at("number");
     }
   }
   Services unclaimed = services;
@@ -139,11 +154,27 @@ Services kept_services(const Json& index, const show::Show& show) {
   return kept;
 }
 
+/// A new node gets the least that is free, so that it changes no other's addresses.
+std::vector<std::uint32_t> numbers_of(const show::Show& show, const Services& kept) {
+  std::set<std::uint32_t> taken;
+  for (const auto& [name, service] : kept) {
+    if (service.number) taken.insert(*service.number);
+  }
+  std::vector<std::uint32_t> numbers;
+  std::uint32_t next = 0;
+  for (const show::Node& node : show.nodes) {
+    const auto own = kept.find(node.name);
+    while (taken.contains(next)) ++next;
+    numbers.push_back(own != kept.end() && own->second.number ? *own->second.number : next++);
+  }
+  return numbers;
+}
+
 /// A service, its keys and its disk go by its name, so they keep that when the show renames the node. The plant takes a
 /// box with any name that a node has had for that node's, so no new box may get one of those.
 Result<Earlier> read_earlier(const Json& index, const show::Show& show) {
   const Services kept = kept_services(index, show);
-  Earlier earlier{{}, show, {}};
+  Earlier earlier{{}, show, {}, numbers_of(show, kept)};
   std::map<std::string, std::string> holders;
   for (const show::Node& node : show.nodes) {
     const auto own = kept.find(node.name);
@@ -200,7 +231,8 @@ Json index_of(const show::Show& original, const std::vector<Names>& former_names
       if (original.nodes[id].name != node.name) nodes.back()["renamed_to"] = original.nodes[id].name;
       nodes.back()["former_names"] = former_names[id];
       const std::optional<std::string> space = namespace_of(node);
-      if (space && needs_overlays(deployment.machines)) nodes.back()["namespace"] = *space;
+      if (space && joining_of(deployment.machines) == Joining::overlays) nodes.back()["namespace"] = *space;
+      if (joining_of(deployment.machines) == Joining::trunks) nodes.back()["number"] = deployment.numbers[id];
     }
     machines.push_back({{"name", machine.name}, {"host", machine.host}, {"nodes", nodes}});
   }
@@ -271,15 +303,28 @@ Result<std::string> text_with_wavs_beside_it(show::Show show, const fs::path& ou
   return show::to_toml(show);
 }
 
-Result<> write_machine(const Deployment& deployment, show::MachineId machine, const fs::path& out) {
+std::string switches_in(const fs::path& root) {
+  const fs::path folder = root / "etc/corvane/switches";
+  return show::file::read_text(folder / "red.toml").value_or("") +
+         show::file::read_text(folder / "blue.toml").value_or("");
+}
+
+Result<> write_machine(Deployment& deployment, show::MachineId machine, const fs::path& out) {
   const fs::path root = out / deployment.machines.list[machine].name;
   const KeyPair earlier = read_key_pair(root / "etc/corvane" / kMachine);
+  const std::string earlier_switches = switches_in(root);
+  const bool had_overlays = fs::exists(root / "etc/corvane/network");
+  const Joining joining = joining_of(deployment.machines);
+  deployment.was_joined_otherwise |= joining == Joining::trunks ? had_overlays : !earlier_switches.empty();
   fs::remove_all(root / "etc/corvane");
+  fs::remove(root / "etc/systemd/system/corvane_network.service");
   copy_wavs(deployment, machine, root);
   for (const auto& [path, file] : files_of(deployment, machine, earlier)) {
     make_folders(root, path);
     if (Result<> written = write_file(root / path, file); !written) return written;
   }
+  if (!earlier_switches.empty() && switches_in(root) != earlier_switches)
+    deployment.changed_switches.push_back(deployment.machines.list[machine].name);
   return {};
 }
 
@@ -299,10 +344,17 @@ Result<Deployment> write_all(const show::Show& show, const show::Machines& machi
   if (!placement) return tl::unexpected(placement.error());
   const bool had_etcd = index->value("etcd", index->value("controllers", Names{}).size() > 1);
   Deployment deployment{std::move(earlier->installed), *show_file, machines, *placement, had_etcd};
+  deployment.numbers = earlier->numbers;
+  for (const show::Node& node : show.nodes) {
+    Result<std::vector<std::string>> options = options_of(machines, node.name);
+    if (!options) return tl::unexpected(options.error());
+    deployment.options.push_back(std::move(*options));
+  }
   if (deployment.controller_urls().empty())
     return fail("{} has no controller to give its nodes their settings", show.name);
-  if (deployment.etcd_members() > machines.list.size()) {
-    return fail("the controllers share etcd, which needs three machines to outlive one; list another");
+  if (deployment.etcd_members() > 0 && (machines.list.size() < 3 || machines.list[2].is_remote)) {
+    return fail(
+        "the controllers share etcd, which needs three machines to outlive one; list another that is not remote");
   }
   fs::create_directories(out);
   Result<> written = keep_secrets(out, deployment).and_then([&] {

@@ -3,13 +3,12 @@
 #include <fmt/format.h>
 
 #include "control/keyring.hpp"
+#include "deploy/tree.hpp"
 #include "os/bridge_port.hpp"
 #include "wire/address_text.hpp"
 
 namespace corvane::deploy {
 namespace {
-
-constexpr std::size_t kFanOut = 8;
 
 // No port leads to a multicast router, so a bridge sends a stream only towards those who have joined it. The joins
 // themselves are IGMPv3, which bridges flood, so every bridge hears them. journal/deploy.md has the reasons.
@@ -77,24 +76,16 @@ if [ "${1:-up}" = down ]; then exit; fi
 space $switches
 )sh";
 
-/// From the range that RFC 2544 keeps for tests, so that it meets no address of the machines' own.
-std::string address_of(std::uint32_t number, Leg leg) {
-  return wire::dotted({wire::Ipv4::of(198, leg == Leg::red ? 18 : 19, 0, 1).bits + number});
-}
-
 /// A voter is known by its hardware addresses, so they must be the same at each start.
 std::string mac_of(const show::Machine& machine, const show::Node& node, Leg leg) {
   const control::Key digest = control::derive_key({}, fmt::format("{} {} {}", machine.name, node.name, name(leg)));
   return fmt::format("02:{:02x}", fmt::join(std::span(digest).first(5), ":"));
 }
 
-/// The numbers below this are the bridges'.
-constexpr std::uint32_t kFirstNode = 256;
-
 std::string trunks_of(const show::Machines& machines, show::MachineId machine, Leg leg) {
   std::string lines;
   for (std::size_t child = 0; child < machines.list.size(); ++child) {
-    const auto parent = parent_of(static_cast<show::MachineId>(child), leg, machines.list.size());
+    const auto parent = parent_of(machines, static_cast<show::MachineId>(child), leg);
     if (!parent || (child != machine && *parent != machine)) continue;
     lines += fmt::format("trunk {} {} {} {}\n", name(leg), (leg == Leg::red ? 1000 : 2000) + child,
                          machines.list[child == machine ? *parent : child].host, machines.list[*parent].port);
@@ -103,16 +94,6 @@ std::string trunks_of(const show::Machines& machines, show::MachineId machine, L
 }
 
 }  // namespace
-
-// In each group of 8, 64 or 512 machines, the first forwards red and the second blue.
-std::optional<show::MachineId> parent_of(show::MachineId machine, Leg leg, std::size_t machines) {
-  const std::size_t root = leg == Leg::red ? 0 : 1;
-  if (machine == root) return std::nullopt;
-  for (std::size_t group = kFanOut;; group *= kFanOut) {
-    const std::size_t hub = machine / group * group + root;
-    if (hub != machine && hub < machines) return static_cast<show::MachineId>(hub);
-  }
-}
 
 std::optional<std::string> namespace_of(const show::Node& node) {
   if (node.role == show::Role::controller) return std::nullopt;
@@ -127,17 +108,17 @@ std::string network_script(const show::Show& show, const show::Machines& machine
                            std::span<const NodeId> nodes) {
   std::string script = fmt::format("{}{}{}", kFunctions, os::drop_igmp_reports("$port"), kStart);
   for (const Leg leg : kLegs) {
-    script += fmt::format("switch {} {}\n{}", name(leg), address_of(machine, leg), trunks_of(machines, machine, leg));
+    script += fmt::format("switch {} {}\n{}", name(leg), wire::dotted(address_of_switch(machine, leg)),
+                          trunks_of(machines, machine, leg));
   }
   for (const NodeId id : nodes) {
     const show::Node& node = show.nodes[id];
     const std::optional<std::string> space = namespace_of(node);
     if (space) script += fmt::format("space {}\n", *space);
     for (const Leg leg : kLegs) {
-      const wire::Ipv4 fixed = node.addresses[leg];
       script += fmt::format("cable {} {} {} {} {}{}\n", name(leg), id, interface_of(node, leg),
-                            fixed == wire::Ipv4{} ? address_of(kFirstNode + id, leg) : wire::dotted(fixed),
-                            mac_of(machines.list[machine], node, leg), space ? " -n " + *space : "");
+                            wire::dotted(address_of_node(node, id, leg)), mac_of(machines.list[machine], node, leg),
+                            space ? " -n " + *space : "");
     }
   }
   return script;

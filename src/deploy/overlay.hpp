@@ -10,11 +10,6 @@
 
 namespace corvane::deploy {
 
-inline bool needs_overlays(const show::Machines& machines) { return machines.list.front().interfaces.red.empty(); }
-
-/// The next machine towards the root of a leg's tree. No machine is a parent on both legs.
-std::optional<show::MachineId> parent_of(show::MachineId machine, Leg leg, std::size_t machines);
-
 /// The network namespace of a node, or none for a controller, which must also reach the crew and etcd.
 std::optional<std::string> namespace_of(const show::Node& node);
 

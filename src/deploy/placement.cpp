@@ -2,21 +2,17 @@
 
 #include <algorithm>
 #include <numeric>
+#include <span>
 #include <tuple>
 
-#include "deploy/overlay.hpp"
-#include "show/backups.hpp"
+#include "deploy/capacity.hpp"
+#include "deploy/tree.hpp"
 #include "show/names.hpp"
-#include "show/traffic.hpp"
 
 namespace corvane::deploy {
 namespace {
 
 using show::Role;
-
-// A node's cost, in packets received each second. Sending costs more, since the sender's core also runs the bridge.
-constexpr double kCostOfANode = 500;
-constexpr double kCostOfSending = 3;
 
 /// With more than so many voters, the show's order spreads them well enough.
 constexpr int kFewVoters = 7;
@@ -28,21 +24,14 @@ bool is_installed(const show::Node& node) {
 /// No machine may have two nodes with one duty, but for `device`.
 Role duty_of(const show::Node& node) { return node.is_grandmaster() ? Role::grandmaster : node.role; }
 
-std::vector<double> costs_of(const show::Show& show) {
-  std::vector<double> costs(show.nodes.size(), kCostOfANode);
-  for (const show::Stream& stream : show.streams) {
-    if (!stream.removed) costs[stream.sender] += kCostOfSending * show::load_of(stream.media).packets_per_second;
-  }
-  for (const show::Route& route : routes_and_backups(show)) {
-    costs[route.receiver] += show::load_of(route.media.stream).packets_per_second;
-  }
-  return costs;
-}
-
 class Placer {
  public:
   Placer(const show::Show& show, const show::Machines& machines)
-      : show_(show), machines_(machines.list), costs_(costs_of(show)), placement_(machines_.size()) {
+      : show_(show),
+        machines_(machines.list),
+        near_(std::ranges::count(machines_, false, &show::Machine::is_remote)),
+        costs_(cores_of_nodes(show)),
+        placement_(machines_.size()) {
     for (NodeId node = 0; node < show.nodes.size(); ++node) {
       if (is_installed(show.nodes[node])) waiting_.push_back(node);
     }
@@ -73,7 +62,7 @@ class Placer {
         }
         return alike;
       };
-      std::ranges::min_element(placement_, {}, crowding)->push_back(id);
+      std::ranges::min_element(std::span(placement_).first(near_), {}, crowding)->push_back(id);
       return true;
     });
   }
@@ -81,15 +70,15 @@ class Placer {
   void fill() {
     double cost = cost_of(waiting_);
     double cores = 0;
-    for (std::size_t machine = 0; machine < machines_.size(); ++machine) {
+    for (std::size_t machine = 0; machine < near_; ++machine) {
       cost += cost_of(placement_[machine]);
       cores += machines_[machine].cores;
     }
     auto next = waiting_.begin();
     double room = 0;
-    for (std::size_t machine = 0; machine < machines_.size(); ++machine) {
+    for (std::size_t machine = 0; machine < near_; ++machine) {
       room += cost * machines_[machine].cores / cores - cost_of(placement_[machine]);
-      const bool is_last = machine + 1 == machines_.size();
+      const bool is_last = machine + 1 == near_;
       for (; next != waiting_.end() && (is_last || room >= costs_[*next] / 2); ++next) {
         placement_[machine].push_back(*next);
         room -= costs_[*next];
@@ -124,6 +113,9 @@ class Placer {
     std::map<Role, NodeId> first;
     for (const NodeId id : nodes) {
       const show::Node& node = show_.nodes[id];
+      if (machine.is_remote && node.role == Role::controller)
+        return fail("{} is remote, so the crew and etcd could not reach {} there; give that to another machine",
+                    machine.name, node.name);
       for (const Role duty : {node.role, duty_of(node)}) {
         const NodeId other = first.try_emplace(duty, id).first->second;
         if (other == id) continue;
@@ -140,6 +132,7 @@ class Placer {
 
   const show::Show& show_;
   const std::vector<show::Machine>& machines_;
+  std::size_t near_;  ///< the machines before the remote ones, which take only what they name
   std::vector<double> costs_;
   Placement placement_;
   std::vector<NodeId> waiting_;
@@ -147,10 +140,12 @@ class Placer {
 
 Result<> check_machines(const show::Show& show, const show::Machines& machines) {
   for (const show::Machine& machine : machines.list) {
-    if (machine.interfaces.red.empty() != needs_overlays(machines)) {
+    if (machine.interfaces.red.empty() == (joining_of(machines) == Joining::interfaces)) {
       return fail("only one of {} and {} has `red` and `blue`; give them to every machine, or to none",
                   machines.list.front().name, machine.name);
     }
+    if (machine.is_remote && joining_of(machines) != Joining::trunks)
+      return fail("{} is remote, which needs trunks; take out `red`, `blue` and `overlays`", machine.name);
   }
   return show::check_holds(show, machines);
 }
@@ -165,11 +160,13 @@ Result<Placement> place(const show::Show& show, const show::Machines& machines, 
   placer.pin([&](const std::string& node, const show::Machine& it) {
     return earlier.contains(node) && earlier.at(node) == it.name;
   });
-  if (needs_overlays(machines)) {
+  if (joining_of(machines) != Joining::interfaces) {
     placer.spread_the_vital();
     placer.fill();
   }
-  return placer.finish();
+  Result<Placement> placement = placer.finish();
+  if (!placement || joining_of(machines) != Joining::trunks) return placement;
+  return check_capacity(show, machines, *placement).map([&] { return std::move(*placement); });
 }
 
 }  // namespace corvane::deploy

@@ -4,8 +4,11 @@
 
 #include "deploy/etcd_member.hpp"
 #include "deploy/overlay.hpp"
+#include "deploy/switches.hpp"
+#include "deploy/tree.hpp"
 #include "os/key_file.hpp"
 #include "show/added_block.hpp"
+#include "show/names.hpp"
 #include "show/words.hpp"
 
 namespace corvane::deploy {
@@ -63,6 +66,22 @@ StateDirectory=
 StateDirectory=corvane-%j-%i
 )";
 
+// systemd makes up a user for each kind of service, and one group for all, which lets the nodes plug in.
+constexpr char kPlugsIn[] = "Group=corvane_ports\n";
+
+constexpr char kSwitchDropIn[] = R"([Unit]
+Description=Corvane's %i switch
+PartOf=corvane.target
+
+[Service]
+LoadCredential=%j.toml:/etc/corvane/switches/%i.toml
+ExecStart=
+ExecStart=corvane %j --machine %d/%j.toml --show /etc/corvane/show.toml --sockets /run/corvane-%i --own-group
+RuntimeDirectory=corvane-%i
+StateDirectory=
+StateDirectory=corvane-%j-%i
+)";
+
 fs::path setting(const std::string& name) { return "etc/corvane/" + name; }
 fs::path unit(const std::string& name) { return "etc/systemd/system/" + name; }
 
@@ -80,6 +99,13 @@ Settings add_controller(const Deployment& deployment, const show::Machine& machi
   Settings settings = {
       {"show", "show.toml"}, {"key", "show.key"}, {"tokens", "tokens"}, {"api", fmt::format("0.0.0.0:{}", kApiPort)}};
   settings.insert({{"tls-cert", "machine.crt"}, {"tls-key", "machine.key"}, {"advertise", api_url(machine)}});
+  if (joining_of(deployment.machines) == Joining::trunks) {
+    std::vector<std::string> switches;
+    for (const show::Machine& each : deployment.machines.list) {
+      for (const Leg leg : kLegs) switches.push_back(switch_name(each, leg));
+    }
+    settings["machine-switches"] = fmt::to_string(fmt::join(switches, ","));
+  }
   if (deployment.etcd_members() == 0) return settings;
   settings["store"] = etcd_url(etcd_machines(deployment));
   settings.insert({{"store-ca", "authority.crt"}, {"store-cert", "machine.crt"}, {"store-key", "machine.key"}});
@@ -87,23 +113,39 @@ Settings add_controller(const Deployment& deployment, const show::Machine& machi
   return settings;
 }
 
+std::string port_of(Joining joining, const show::Machine& machine, const show::Node& node, Leg leg) {
+  if (joining == Joining::trunks) return sockets_of(leg) / fmt::format("{}.{}", node.name, name(leg));
+  return joining == Joining::overlays ? interface_of(node, leg) : machine.interfaces[leg];
+}
+
 /// Gives the name of its unit.
-std::string add_node(const Deployment& deployment, const show::Machine& machine, const show::Node& node, Files& files) {
+std::string add_switch(const Deployment& deployment, show::MachineId machine, Leg leg, Files& files) {
+  files[setting("show.toml")] = {deployment.show_file};
+  files[setting(fmt::format("switches/{}.toml", name(leg)))] = {text_of(switch_of(deployment, machine, leg)),
+                                                                File::Kind::secret};
+  files[unit("corvane-switch@.service.d/20-switch.conf")] = {std::string(kSwitchDropIn) + kPlugsIn};
+  return fmt::format("corvane-switch@{}.service", name(leg));
+}
+
+/// Gives the name of its unit.
+std::string add_node(const Deployment& deployment, const show::Machine& machine, NodeId id, Files& files) {
+  const show::Node& node = deployment.show.nodes[id];
   const bool controls = node.role == show::Role::controller;
-  const bool is_overlaid = needs_overlays(deployment.machines);
+  const Joining joining = joining_of(deployment.machines);
   Settings settings = controls ? add_controller(deployment, machine, files) : Settings();
-  for (const Leg leg : kLegs) {
-    settings[std::string(name(leg))] = is_overlaid ? interface_of(node, leg) : machine.interfaces[leg];
-  }
+  for (const Leg leg : kLegs) settings[std::string(name(leg))] = port_of(joining, machine, node, leg);
   if (node.role == show::Role::device) settings["card"] = machine.card;
   const std::string& box = node.box.empty() ? node.name : node.box;
   const std::string keys = controls ? "" : keys_for_box(deployment.keys, box);
-  files[setting("nodes/" + node.name + ".toml")] = {configuration(box, settings, keys), File::Kind::secret};
+  files[setting("nodes/" + node.name + ".toml")] = {
+      fmt::format("{}{}", configuration(box, settings, keys), fmt::join(deployment.options[id], "")),
+      File::Kind::secret};
 
   const std::string prefix = fmt::format("corvane-{}@", show::word_for(node.role, show::kRoleWords));
   std::string drop_in = kNodeDropIn;
   if (controls) drop_in += "ExecStart=\nExecStart=corvane %j --config %d/%j.toml --show /etc/corvane/show.toml\n";
-  if (!controls && is_overlaid) drop_in += "NetworkNamespacePath=/run/netns/corvane-%i\n";
+  if (joining == Joining::trunks) drop_in += kPlugsIn;
+  if (!controls && joining == Joining::overlays) drop_in += "NetworkNamespacePath=/run/netns/corvane-%i\n";
   files[unit(prefix + ".service.d/20-node.conf")] = {drop_in};
   return prefix + node.name + ".service";
 }
@@ -134,7 +176,11 @@ Files files_of(const Deployment& deployment, show::MachineId machine, const KeyP
     files[setting("machine.key")] = {own.key, File::Kind::secret};
   }
   std::vector<std::string> units;
-  if (needs_overlays(deployment.machines)) {
+  for (const Leg leg : kLegs) {
+    if (joining_of(deployment.machines) == Joining::trunks)
+      units.push_back(add_switch(deployment, machine, leg, files));
+  }
+  if (joining_of(deployment.machines) == Joining::overlays) {
     files[setting("network")] = {network_script(deployment.show, deployment.machines, machine, nodes),
                                  File::Kind::script};
     files[unit(units.emplace_back("corvane_network.service"))] = {kNetworkUnit};
@@ -143,11 +189,31 @@ Files files_of(const Deployment& deployment, show::MachineId machine, const KeyP
     files[setting("etcd")] = {etcd_script(etcd_machines(deployment), self), File::Kind::script};
     files[unit(units.emplace_back("corvane_etcd.service"))] = {std::string(kEtcdUnit) + kCertificates};
   }
-  for (const NodeId node : nodes) units.push_back(add_node(deployment, self, deployment.show.nodes[node], files));
+  for (const NodeId node : nodes) units.push_back(add_node(deployment, self, node, files));
   files[unit("corvane.target")] = {
       fmt::format("[Unit]\nDescription=Corvane on {}\nWants={}\n\n[Install]\nWantedBy=multi-user.target\n", self.name,
                   fmt::join(units, "\nWants="))};
   return files;
+}
+
+Result<std::vector<std::string>> options_of(const show::Machines& machines, const std::string& node) {
+  constexpr std::string_view kOwn[] = {"name",     "red",     "blue",  "card",      "key",        "keys",
+                                       "show",     "tokens",  "api",   "advertise", "peers",      "machine-switches",
+                                       "tls-cert", "tls-key", "store", "store-ca",  "store-cert", "store-key"};
+  std::map<std::string, const show::NodeOption*> chosen;
+  for (const show::NodeOption& option : machines.options) {
+    if (!show::matches(option.nodes, node)) continue;
+    if (std::ranges::count(kOwn, option.key) > 0)
+      return fail("`deploy` sets `{}` itself; take it out of the options for \"{}\"", option.key, option.nodes);
+    if (const auto [other, is_new] = chosen.emplace(option.key, &option); !is_new) {
+      return fail("the options for \"{}\" and for \"{}\" both give {} its `{}`; keep one", other->second->nodes,
+                  option.nodes, node, option.key);
+    }
+  }
+  std::vector<std::string> lines;
+  for (const auto& [key, option] : chosen)
+    lines.push_back(fmt::format("{} = {}\n", show::in_quotes(key), option->value));
+  return lines;
 }
 
 Result<> check_name(std::string_view name) {
@@ -169,10 +235,14 @@ control::Keyring new_show_keys() {
   return {"", {control::KeyGeneration::of_show(1, os::random_key())}, plant_id};
 }
 
-std::string keys_for_box(control::Keyring ring, const std::string& box) {
+control::Keyring box_keys(control::Keyring ring, const std::string& box) {
   // The controllers retire the older generations by themselves, and the file does not say whether they have.
   ring.generations = {ring.newest()};
-  return os::text_of(ring.for_box(box));
+  return ring.for_box(box);
+}
+
+std::string keys_for_box(control::Keyring ring, const std::string& box) {
+  return os::text_of(box_keys(std::move(ring), box));
 }
 
 }  // namespace corvane::deploy

@@ -20,6 +20,10 @@ struct Deployment {
   control::Keyring keys;
   std::string tokens;  ///< the text of the API's token file
   KeyPair authority;
+  std::vector<std::uint32_t> numbers{};  ///< by NodeId: for its addresses on the machines' switches, kept for life
+  std::vector<std::vector<std::string>> options{};  ///< by NodeId: further lines of its --config file
+  std::vector<std::string> changed_switches{};      ///< the machines whose switches differ from the last deployment's
+  bool was_joined_otherwise = false;  ///< in the last deployment, so that no machine of that can hear one of this
 
   /// Where the crew reaches each controller.
   std::vector<std::string> controller_urls() const;
@@ -38,6 +42,9 @@ struct File {
 std::map<std::filesystem::path, File> files_of(const Deployment& deployment, show::MachineId machine,
                                                const KeyPair& earlier);
 
+/// The lines that `options` in the machines file add to a node's --config file. Fails for a key that `deploy` sets.
+Result<std::vector<std::string>> options_of(const show::Machines& machines, const std::string& node);
+
 /// Names become paths, units, words of a script and parts of a certificate.
 Result<> check_name(std::string_view name);
 
@@ -46,6 +53,8 @@ std::string configuration(const std::string& name, const std::map<std::string, s
                           const std::string& keys);
 
 control::Keyring new_show_keys();
+
+control::Keyring box_keys(control::Keyring ring, const std::string& box);
 
 /// The text of a box's key file.
 std::string keys_for_box(control::Keyring ring, const std::string& box);

@@ -25,6 +25,8 @@ struct Machine {
   std::vector<std::string> holds;              ///< names or patterns of the nodes that must run on it
   PerLeg<std::string> interfaces{};            ///< on real red and blue networks, if it has them
   std::string card{};                          ///< its sound card, if it has one
+  bool is_remote = false;                      ///< it calls the first two machines, and need not be in their reach
+  std::string outside_host{};                  ///< by which remote machines reach it, if not by `host`
 
   // Stand-ins, so that machines which are really one do not share a clock and a perfect path.
   Duration clock_offset{};
@@ -32,10 +34,21 @@ struct Machine {
   double loss = 0;  ///< the share of the datagrams for it that it throws away unread
 };
 
+/// A line for the --config files of some nodes.
+struct NodeOption {
+  std::string nodes;  ///< a name or a pattern
+  std::string key;
+  std::string value;  ///< as TOML
+};
+
 struct Machines {
   std::size_t mtu = 1500;  ///< of the paths between them, IP header included
   Duration wait = 60s;     ///< for the last machine, before most of them start without it
   std::vector<Machine> list;
+  /// `deploy` joins them by VXLAN and bridges, and not by trunks. That gains nothing that was measured: four machines
+  /// played 2.6% of 64 streams so. Choose it only if trunks fail on your machines. See journal/trunks.md.
+  bool has_overlays = false;
+  std::vector<NodeOption> options{};
 };
 
 Result<Machines> load_machines(const std::filesystem::path& file);
@@ -43,7 +56,7 @@ Result<Machines> parse_machines(std::string_view text, const std::filesystem::pa
 
 struct Show;
 
-/// Fails if a name or pattern in `holds` matches no node.
+/// Fails if a name or pattern in `holds` or `options` matches no node.
 Result<> check_holds(const Show& show, const Machines& machines);
 
 }  // namespace corvane::show

@@ -38,7 +38,7 @@ OuterLink outer_link(const show::Show& show, const show::Link& link, bool is_upl
   if (is_wall) return {std::bind_front(open_wall_socket, lower.name + "-" + network)};
   const std::filesystem::path socket = cabling.sockets / name;
   if (is_uplink) return {[=](ports::Poller& poller) { return ports::open_plug_port(poller, socket); }};
-  const ports::JackOptions options{address, link.bits_per_second, cabling.users};
+  const ports::JackOptions options{address, link.bits_per_second, cabling.users, cabling.group};
   return {[=](ports::Poller& poller) { return ports::open_jack_port(poller, socket, options); }, is_host,
           lower.role != show::Role::controller};
 }

@@ -50,6 +50,7 @@ struct Cabling {
   std::filesystem::path sockets;  ///< a folder, with a socket of that name for each link that has no interface
   std::vector<uid_t> users{};     ///< who may plug in there
   std::map<std::string, std::string> interfaces{};  ///< a wall socket's are NAME-red and NAME-blue, unless given here
+  std::optional<gid_t> group{};                     ///< whose programs may plug in too
 };
 
 /// The switches `nodes` of a show, from the root down. Fails if they are of both networks.

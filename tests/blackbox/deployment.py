@@ -1,10 +1,11 @@
 """Runs what `corvane deploy` writes, on machines that are namespaces, joined by a network with no multicast."""
 
 import json
+import re
 import subprocess
 
 import pytest
-from namespaces import Machine
+from namespaces import LEGS, Machine
 from pace import CONTENT
 from product import CORVANE, as_file
 
@@ -26,6 +27,7 @@ machine = [
   { name = "d", host = "10.9.0.4", cores = 2, holds = ["amp-2"] },
 ]
 """
+OVERLAYS = "overlays = true" + MACHINES
 
 
 def deploy(folder, show, machines, *options):
@@ -48,6 +50,7 @@ class Server(Machine):
                 f"link set dev to-{self.name} type bridge_slave mcast_flood off")
         self.ip(f"address add {entry['host']}/24 dev eth0", "link set dev eth0 up")
         self.nodes, self.etc, self.services = entry["nodes"], hall.folder / "etc", []
+        self.switches, self.environment = {}, ()
         self.etc.mkdir(exist_ok=True)
         for folder in self.etc, "/run":
             self.must("mount", "-t", "tmpfs", "tmpfs", folder)
@@ -56,23 +59,39 @@ class Server(Machine):
         """Copies its folder over what it has, and starts everything."""
         own = self.hall.folder / "out" / self.name / "etc" / "corvane"
         self.must("cp", "-aT", own, self.etc)
-        for _ in range(2):
-            self.must(self.etc / "network", "up")
-
-        def serve(name, *command):
-            (self.hall.folder / name).mkdir(mode=0o700, exist_ok=True)
-            return self.start("env", "-C", self.etc, f"STATE_DIRECTORY={self.hall.folder / name}", *command)
+        if (own / "network").exists():
+            if self.run("ip", "link", "add", "type", "vxlan", "id", 1, "dstport", 1).returncode != 0:
+                pytest.skip("this kernel has no VXLAN")
+            self.ip("link delete vxlan0")
+            for _ in range(2):
+                self.must(self.etc / "network", "up")
+        else:
+            for leg in LEGS:
+                self.start_switch(leg)
 
         # As under systemd, all that the script starts ends with it.
-        self.services = [serve(f"etcd-{self.name}", "unshare", "--pid", "--kill-child", self.etc / "etcd")] if (own / "etcd").exists() else []
+        self.services = [self.serve(f"etcd-{self.name}", "unshare", "--pid", "--kill-child", self.etc / "etcd")] if (own / "etcd").exists() else []
         for node in self.nodes:
             enter = ("nsenter", f"--net=/run/netns/{node['namespace']}") if "namespace" in node else ()
             listen = ("--listen", self.hall.folder / "heard") * node["name"].startswith("amp")
-            self.services.append(serve(node["name"], *enter, CORVANE, node["role"], "--config", f"nodes/{node['name']}.toml", *listen))
+            self.services.append(self.serve(node["name"], *enter, CORVANE, node["role"], "--config", f"nodes/{node['name']}.toml", *listen))
         return self
 
+    def serve(self, name, *command):
+        (self.hall.folder / name).mkdir(mode=0o700, exist_ok=True)
+        return self.start("env", "-C", self.etc, f"STATE_DIRECTORY={self.hall.folder / name}", *self.environment, *command)
+
+    def start_switch(self, leg):
+        """Or restarts it."""
+        if leg in self.switches:
+            self.switches[leg].process.kill()
+            self.switches[leg].wait()
+        unit = self.hall.folder / "out" / self.name / "etc/systemd/system/corvane-switch@.service.d/20-switch.conf"
+        command = re.search(r"ExecStart=corvane (.*)", unit.read_text())[1].replace("%d/%j", "switches/%i").replace("/etc/corvane/", "")
+        self.switches[leg] = self.serve(f"{self.name}.{leg}", CORVANE, *command.replace("%j", "switch").replace("%i", leg).split())
+
     def power_off(self):
-        for service in self.services:
+        for service in (*self.services, *self.switches.values()):
             service.process.kill()
             service.wait()
         CONTENT.wait_for(lambda: not self.must("ss", "-Hltn"), 30)
@@ -89,8 +108,6 @@ class Server(Machine):
 
 
 def servers_in(hall, index):
-    if hall.run("ip", "link", "add", "type", "vxlan", "id", 1, "dstport", 1).returncode != 0:
-        pytest.skip("this kernel has no VXLAN")
     hall.ip("link add name lan up type bridge")
     return [Server(hall, entry) for entry in index["machines"]]
 

@@ -6,7 +6,7 @@ import subprocess
 import tomllib
 
 import pytest
-from deployment import MACHINES, SHOW, await_members, deploy, deployed, servers_in
+from deployment import MACHINES, OVERLAYS, SHOW, await_members, deploy, deployed, servers_in
 from namespaces import open_hall
 from pace import CONTENT
 from product import CORVANE, REPOSITORY, as_file
@@ -16,15 +16,16 @@ UNPROTECTED = 3
 CLUB = REPOSITORY / "shows" / "club.toml"
 
 
-def test_a_deployed_plant_plays_and_takes_a_patch_over_its_overlays_after_losing_the_machine_that_forwards_red(tmp_path, monkeypatch):
+@pytest.mark.parametrize("machines", [MACHINES, OVERLAYS], ids=["trunks", "overlays"])
+def test_a_deployed_plant_plays_and_takes_a_patch_after_losing_the_machine_that_forwards_red(tmp_path, monkeypatch, machines):
     noise = write_noise(tmp_path / "music.wav")
-    index = deployed(tmp_path, as_file(SHOW, tmp_path / "show.toml"), MACHINES)
+    index = deployed(tmp_path, as_file(SHOW, tmp_path / "show.toml"), machines)
     token = (tmp_path / "out" / "tokens").read_text().split()[2]
     monkeypatch.setenv("CORVANE_CA", str(tmp_path / "out" / "authority.crt"))
     with open_hall(tmp_path, own_mounts=True) as hall:
         a, b, c, d = (server.install() for server in servers_in(hall, index))
         await_sound(CONTENT, tmp_path / "heard" / "amp-1.wav")
-        assert not c.trunks_that_get("239.1.", "239.2."), "nobody else wants the stream"
+        assert machines != OVERLAYS or not c.trunks_that_get("239.1.", "239.2."), "nobody else wants the stream"
         compare = (CORVANE, "show", "diff", tmp_path / "show.toml", "--json", "--controller", ",".join(index["controllers"]), "--token", token)
         differences = CONTENT.wait_for(lambda: '"changes"' in (said := d.run(*compare).stdout) and said, 30, lambda: d.run(*compare))
         assert json.loads(differences)["changes"] == [], "an apply of the same file must leave the senders their WAV files"
@@ -36,31 +37,34 @@ def test_a_deployed_plant_plays_and_takes_a_patch_over_its_overlays_after_losing
         CONTENT.wait_for(lambda: d.run(*patch).returncode == UNPROTECTED, 30, b.services[-1].log.read_text)
         await_sound(CONTENT, tmp_path / "heard" / "amp-2.wav")
         await_more_sound(CONTENT, tmp_path / "heard" / "amp-2.wav")
-        assert c.trunks_that_get("239.2.") == {"trunk2002"}
+        assert machines != OVERLAYS or c.trunks_that_get("239.2.") == {"trunk2002"}
         assert_unbroken(read_so_far(tmp_path / "heard" / "amp-2.wav"), noise, 0.1, but_for_silence=True)
 
 
-def test_systemd_accepts_the_units_and_only_controllers_get_the_shows_key(tmp_path):
+@pytest.mark.parametrize("machines", [MACHINES, OVERLAYS], ids=["trunks", "overlays"])
+def test_systemd_accepts_the_units_and_only_controllers_get_the_shows_key(tmp_path, machines):
     write_noise(tmp_path / "music.wav")
-    deployed(tmp_path, as_file(SHOW, tmp_path / "show.toml"), MACHINES)
+    deployed(tmp_path, as_file(SHOW, tmp_path / "show.toml"), machines)
     out = tmp_path / "out"
     assert {file.parts[-4] for file in out.glob("*/etc/corvane/show.key")} == {"a", "b"}
     assert {file.parts[-4] for file in out.glob("*/etc/corvane/music.wav")} == {"a", "b", "c"}
     assert {file.parts[-4] for file in out.glob("*/etc/corvane/machine.key")} == {"a", "b", "c"}
     assert list(out.rglob("authority.key")) == [out / "authority.key"]
-    assert {file.stat().st_mode & 0o777 for name in ("*.key", "tokens", "nodes/*") for file in out.rglob(name)} == {0o600}
-    assert subprocess.run(["shellcheck", out / "c/etc/corvane/network", out / "c/etc/corvane/etcd"]).returncode == 0
+    assert {file.stat().st_mode & 0o777 for name in ("*.key", "tokens", "nodes/*", "switches/*") for file in out.rglob(name)} == {0o600}
+    assert subprocess.run(["shellcheck", *out.glob("c/etc/corvane/network"), out / "c/etc/corvane/etcd"]).returncode == 0
 
-    for machine, unit in (("c", "corvane-device@amp-1.service"), ("a", "corvane-controller@control-1.service")):
+    switch = [("d", "corvane-switch@red.service")] * (machines == MACHINES)
+    for machine, unit in (("c", "corvane-device@amp-1.service"), ("a", "corvane-controller@control-1.service"), *switch):
         units = out / machine / "etc" / "systemd" / "system"
         shutil.copytree(REPOSITORY / "deploy" / "corvane-.service.d", units / "corvane-.service.d")
-        for role in ("device", "grandmaster", "controller"):
+        for role in ("device", "grandmaster", "controller", "switch"):
             shutil.copy(REPOSITORY / "deploy" / f"corvane-{role}.service", units / f"corvane-{role}@.service")
         environment = ("env", f"SYSTEMD_UNIT_PATH={units}:", "SYSTEMD_LOG_LEVEL=debug")
         loaded = subprocess.run([*environment, "systemd-analyze", "verify", "--man=no", unit], capture_output=True, text=True)
         assert "Unknown key" not in loaded.stderr
         assert f"StateDirectory: {unit.removesuffix('.service').replace('@', '-')}\n" in loaded.stdout, loaded.stderr
-        assert ("NetworkNamespacePath: /run/netns/corvane-amp-1" in loaded.stdout) == (machine == "c")
+        assert ("NetworkNamespacePath: /run/netns/corvane-amp-1" in loaded.stdout) == (machine == "c" and machines == OVERLAYS)
+        assert ("Group: corvane_ports\n" in loaded.stdout) == (machines == MACHINES)
         assert "DynamicUser: yes" in loaded.stdout and f"Wants={unit}" in (units / "corvane.target").read_text()
 
 

@@ -4,7 +4,7 @@ import json
 import shutil
 
 import pytest
-from deployment import MACHINES, SHOW, await_members, certificate_in, crew_command, deployed, servers_in, status_of
+from deployment import MACHINES, OVERLAYS, SHOW, await_members, certificate_in, crew_command, deployed, servers_in, status_of
 from namespaces import open_hall
 from pace import CONTENT
 from product import CORVANE, as_file
@@ -23,13 +23,16 @@ def replace_disk(server):
 
 
 @pytest.fixture
-def servers(tmp_path):
+def servers(tmp_path, request):
     write_noise(tmp_path / "music.wav")
-    index = deployed(tmp_path, as_file(SHOW, tmp_path / "show.toml"), MACHINES)
+    index = deployed(tmp_path, as_file(SHOW, tmp_path / "show.toml"), getattr(request, "param", MACHINES))
     with open_hall(tmp_path, own_mounts=True) as hall:
         installed = [server.install() for server in servers_in(hall, index)]
         await_members(*installed[:3])
         yield installed
+
+
+on_overlays = pytest.mark.parametrize("servers", [OVERLAYS], ids=["overlays"], indirect=True)
 
 
 def test_an_empty_member_of_etcd_makes_no_quorum_with_a_stale_one(servers, tmp_path):
@@ -81,6 +84,7 @@ def test_a_member_of_etcd_that_joins_and_then_does_not_start_leaves_the_survivor
     await_members(a, b, c)
 
 
+@on_overlays
 def test_overlaid_nodes_speak_igmpv3_whatever_their_machine_is_set_to(servers):
     """The overlays' bridges pass on only those reports, and a new namespace inherits the machine's setting."""
     for setting in "all", "default":
@@ -88,6 +92,7 @@ def test_overlaid_nodes_speak_igmpv3_whatever_their_machine_is_set_to(servers):
         assert servers[3].must(*inside, "cat", f"/proc/sys/net/ipv4/conf/{setting}/force_igmp_version") == "3\n"
 
 
+@on_overlays
 def test_a_nodes_hardware_addresses_outlast_a_restart_of_its_overlays(servers):
     def addresses(server):
         server.must(server.etc / "network", "up")
@@ -107,6 +112,7 @@ def test_a_standby_keeps_a_changed_key_when_its_folder_is_copied_again(servers, 
     CONTENT.wait_for(lambda: any("show 2" in file.read_text() for file in tmp_path.glob("control-2/used.key")), 30)
     for server in a, b:
         server.power_off()
+    a.start_switch("red")
     b.install()
     await_success(d, "output", "mute", "amp-2")
 
@@ -179,7 +185,7 @@ def test_a_renamed_standby_is_heard_though_its_file_has_lost_the_was(servers, tm
     await_success(d, "show", "apply", as_file(renamed, tmp_path / "show.toml"))
     etc = tmp_path / "out/b/etc/corvane"
     as_file(renamed.replace(' was = "control-2",', ""), etc / "show.toml")
-    as_file((etc / "nodes/control-2.toml").read_text().replace("control-2", "spare"), etc / "nodes/control-2.toml")
+    as_file((etc / "nodes/control-2.toml").read_text().replace('name = "control-2"', 'name = "spare"'), etc / "nodes/control-2.toml")
     for server in a, b:
         server.power_off()
     a.install()

@@ -26,7 +26,7 @@ def corvane(*words, folder):
     return subprocess.run([CORVANE, *words], cwd=folder, capture_output=True, text=True)
 
 
-@pytest.mark.parametrize("role", ["device", "grandmaster", "controller"])
+@pytest.mark.parametrize("role", ["device", "grandmaster", "controller", "switch"])
 def test_systemd_rates_each_unit_3_or_better(role):
     unit = REPOSITORY / "deploy" / f"corvane-{role}.service"
     rated = subprocess.run(["systemd-analyze", "security", "--offline=yes", unit], capture_output=True, text=True)

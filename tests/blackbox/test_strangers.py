@@ -48,12 +48,11 @@ def test_a_deployed_plant_obeys_only_the_crew(tmp_path):
             for asker, address in (d, url.removeprefix("https://")), (machine, "127.0.0.1:8480"):
                 CONTENT.wait_for(lambda: "crew" in asker.run(*crew_command(tmp_path, "log", "--controller", address)).stdout, 30)
 
-        d.power_off()
+        d.services[-1].process.kill()
         cables = tomllib.loads((out / "d/etc/corvane/nodes/amp-2.toml").read_text())
         alone = as_file(SHOW.replace("control-{1..2}", "control-1"), tmp_path / "alone.toml")
         controller = ("control-1", "--show", alone, "--red", cables["red"], "--blue", cables["blue"])
-        enter = ("nsenter", "--net=/run/netns/corvane-amp-2")
-        assert outcome_under_a_false_controller(d, enter, controller, "route", "delay", "amp-1", "20ms") in ("pending", "unavailable")
+        assert outcome_under_a_false_controller(d, (), controller, "route", "delay", "amp-1", "20ms") in ("pending", "unavailable")
         CONTENT.wait_for(lambda: "10.00 ms" in d.run(*crew_command(tmp_path, "route", "list")).stdout, 30)
 
 

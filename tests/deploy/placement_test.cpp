@@ -4,23 +4,26 @@
 
 #include <set>
 
-#include "deploy/overlay.hpp"
+#include "deploy/tree.hpp"
 #include "show/load.hpp"
 
 namespace corvane::deploy {
 namespace {
 
-TEST(Overlay, EachLegIsAShallowTreeAndNoMachineForwardsForBoth) {
+TEST(Tree, EachLegIsAShallowTreeAndNoMachineForwardsForBoth) {
   for (std::size_t machines = 2; machines <= 250; ++machines) {
+    show::Machines listed{.list = std::vector<show::Machine>(machines)};
+    for (std::size_t n = machines - machines % 3 * machines / 7; n < machines; ++n) listed.list[n].is_remote = true;
     std::map<show::MachineId, std::set<Leg>> forwards;
     for (const Leg leg : kLegs) {
       std::set<show::MachineId> roots;
       for (std::size_t leaf = 0; leaf < machines; ++leaf) {
         auto at = static_cast<show::MachineId>(leaf);
-        for (int hops = 0; const auto parent = parent_of(at, leg, machines); ++hops) {
+        for (int hops = 0; const auto parent = parent_of(listed, at, leg); ++hops) {
           ASSERT_LT(hops, 3);
           at = *parent;
           ASSERT_LT(at, machines);
+          ASSERT_FALSE(listed.list[at].is_remote);
           forwards[at].insert(leg);
         }
         roots.insert(at);
@@ -33,7 +36,8 @@ TEST(Overlay, EachLegIsAShallowTreeAndNoMachineForwardsForBoth) {
 
 TEST(Placement, StenholtFillsEightMachinesAndNoneHasTwoVotersOrTwoKeepers) {
   const show::Show show = show::load_show(CORVANE_SOURCE_DIR "/shows/stenholt.toml").value();
-  const show::Machines machines = show::parse_machines(R"(machine = [{ name = "m{1..8}", cores = 8 }])").value();
+  const show::Machines machines = show::parse_machines(R"(machine = [{ name = "m{1..8}", cores = 8 }]
+overlays = true  # since no switch could carry its trunks)").value();
   const Placement placement = place(show, machines).value();
   std::multiset<NodeId> devices;
   for (const std::vector<NodeId>& nodes : placement) {
