@@ -46,7 +46,11 @@ TrueTime read_crystal(ClockCalls& calls) {
 
 }  // namespace
 
-TrueTime machine_now() { return read_crystal(ClockCalls::of_kernel()); }
+TrueTime machine_now() {
+  timespec now{};
+  clock_gettime(CLOCK_MONOTONIC_RAW, &now);
+  return {ns_of(now)};
+}
 
 Result<StampClock> StampClock::of_card(const std::string& path, ClockCalls& calls) {
   StampClock clock(calls);

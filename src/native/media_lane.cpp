@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kLongestSleep = 50ms;
 
+/// Of a standby that has no work. Each mark costs it as much as a look.
+constexpr Duration kIdleMarkInterval = 20ms;
+
 /// Time to wake, and to play what a rest has gathered.
 constexpr Duration kBeforePeriod = 300us;
 
@@ -141,8 +144,8 @@ void MediaLane::stand_by() {
     turn_due_ = look_interval_ > 0ns ? now() + kLongestSleep : now();
     return;
   }
-  due_ = std::max(now() + look_interval_, schedule_.next_look());
-  records_.mark_progress(witness_.now());
+  due_ = schedule_.next_look(now(), look_interval_);
+  records_.mark_progress(witness_.now(), kIdleMarkInterval);
 }
 
 bool MediaLane::is_first_lane_overdue() {
@@ -166,11 +169,17 @@ void MediaLane::take_turn(bool has_rested) {
   has_unrun_batch_ = false;
   begin_batch();
   run_task();
-  pacer_.note({now(), all.packets, !all.full, has_rested, task_->take_least_margin()});
+  pacer_.note({now(), all.packets, !all.full, has_rested, task_->take_least_margin(), millisecond_began()});
   if (is_standby_ && all.full) due_ = now();
   records_.mark_progress(witness_.now());
   if (sound_card_) sound_card_->set_time(tick());
   if (ports_ && !is_standby_) ports_->set_time(tick());
+}
+
+LocalTime MediaLane::millisecond_began() {
+  sample_clock_.update();
+  const std::optional<Timeline>& count = sample_clock_.get().first;
+  return count ? now() - (count->show_time(now()) - ShowTime{}) % 1ms : LocalTime{};
 }
 
 void MediaLane::run_task() {

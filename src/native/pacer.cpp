@@ -6,7 +6,11 @@ namespace corvane::native {
 namespace {
 
 /// Shorter rests would wake a device with one stream more often than its packets do.
-constexpr Duration kShortestRest = 600us;
+constexpr Duration kShortestRest = 1ms;
+
+/// Senders fire as each millisecond begins. By this point of it their packets have crossed the switches, and a lane has
+/// time to play one that is due as the millisecond ends.
+constexpr Duration kWakePhase = 700us;
 
 /// Longer than between two packets of a stream.
 constexpr Duration kMarginWindow = 20ms;
@@ -31,8 +35,8 @@ void Pacer::note_at_leisure(const Turn& turn) {
   }
   least_margin_ = std::min(least_margin_, turn.least_margin);
   const Duration rest = std::min({tick_, least_margin_ / 2, earlier_margin_ / 2});
-  resting_ = turn.is_drained && rest >= kShortestRest && turn.now - last_packet_ < rest;
-  tick_ends_ = turn.now + rest;
+  resting_ = turn.is_drained && rest >= kShortestRest && turn.now - last_packet_ < rest * 3 / 4;
+  tick_ends_ = platform::on_grid(turn.millisecond_began + kWakePhase, 1ms, turn.now + rest, turn.now);
 }
 
 // After a rest that gathered a card's burst, the next begins with the first packet, so that a burst costs two wake-ups.

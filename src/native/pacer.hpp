@@ -35,6 +35,7 @@ class Pacer {
     bool is_drained = true;                   ///< so there may be none left to read
     bool has_rested = false;                  ///< before the turn, and not watched for media
     Duration least_margin = Duration::max();  ///< from a played packet's arrival until it fires
+    LocalTime millisecond_began{};            ///< of show time
   };
   void note(const Turn& turn) { is_leisurely_ ? note_at_leisure(turn) : note_in_haste(turn); }
 

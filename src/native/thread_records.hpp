@@ -25,9 +25,9 @@ class ThreadRecords final : public evidence::Sink {
   }
 
   /// In every turn, so that the other threads' records are not held back for long.
-  void mark_progress(TrueTime now) {
+  void mark_progress(TrueTime now, Duration interval = 5ms) {
     if (now < mark_due_) return;
-    mark_due_ = now + 5ms;
+    mark_due_ = now + interval;
     write(evidence::progress_mark(now));
   }
 

@@ -6,12 +6,13 @@
 namespace corvane::native {
 namespace {
 
-constexpr LocalTime kNow{1'000'000'000};
+/// At the point of a millisecond where rests end.
+constexpr LocalTime kNow{1'000'700'000};
 
 TEST(Pacer, AtALongLatencyOnePacketBeginsARest) {
   Pacer pacer(96ms, Pacer::Reader::program);
-  pacer.note({LocalTime{} + 1s, 1, true});
-  EXPECT_EQ(pacer.rest_ends(LocalTime{} + 1s), LocalTime{} + 1006ms);
+  pacer.note({kNow, 1, true});
+  EXPECT_EQ(pacer.rest_ends(kNow), kNow + 6ms);
 }
 
 TEST(APacer, NeverHoldsUpADeviceWithFewStreams) {
@@ -54,6 +55,15 @@ TEST(APacerWithLatencyToSpare, RestsForAThirdOfItAgainAndAgainUntilARestGathersN
   EXPECT_EQ(pacer.rest_ends(kNow + 4ms), LocalTime::never());
 }
 
+TEST(APacerWithLatencyToSpare, EndsEachRestJustAfterAMillisecondsPacketsHaveCome) {
+  Pacer pacer(10ms, Pacer::Reader::none);
+  const LocalTime began{5'000'123'456};
+  pacer.note({.now = began + 250us, .packets = 1, .millisecond_began = began});
+  EXPECT_EQ(pacer.rest_ends(began + 250us), began + 1700us);
+  pacer.note({.now = began + 1950us, .packets = 3, .has_rested = true, .millisecond_began = began + 1ms});
+  EXPECT_EQ(pacer.rest_ends(began + 1950us), began + 3700us) << "a late wake must not move the next";
+}
+
 TEST(APacerWithLatencyToSpare, RestsNotWhilePacketsWait) {
   Pacer pacer(10ms, Pacer::Reader::none);
   pacer.note({.now = kNow, .packets = 512, .is_drained = false, .has_rested = true});
@@ -70,10 +80,10 @@ TEST(APacerWithLatencyToSpare, TakesNoneOfItFromAProgramOrASoundCard) {
 
 TEST(APacerWithLatencyToSpare, TakesHalfOfWhatItsSlowestStreamLeavesUntilThatHasRecovered) {
   Pacer pacer(30ms, Pacer::Reader::none);
-  pacer.note({.now = kNow, .packets = 2, .least_margin = 3ms});
-  EXPECT_EQ(pacer.rest_ends(kNow), kNow + 1500us);
+  pacer.note({.now = kNow, .packets = 2, .least_margin = 4ms});
+  EXPECT_EQ(pacer.rest_ends(kNow), kNow + 2ms);
   pacer.note({.now = kNow + 1ms, .packets = 2, .least_margin = 28ms});
-  EXPECT_EQ(pacer.rest_ends(kNow + 1ms), kNow + 2500us) << "this turn had no packet of the slow stream";
+  EXPECT_EQ(pacer.rest_ends(kNow + 1ms), kNow + 3ms) << "this turn had no packet of the slow stream";
   pacer.note({.now = kNow + 2ms, .packets = 2, .least_margin = 1ms});
   EXPECT_EQ(pacer.rest_ends(kNow + 2ms), LocalTime::never());
   for (LocalTime now = kNow + 3ms; now <= kNow + 50ms; now += 1ms)

@@ -45,7 +45,7 @@ LocalTime TwoLaneDevice::run_watching_standby() {
     look_interval_ = due == LocalTime::never() ? 0ns : due - at;
     lane.due = at + look_interval_;
   } else {
-    lane.due = std::max(at + look_interval_, schedule_.next_look());
+    lane.due = schedule_.next_look(at, look_interval_);
   }
   return at + kTick;
 }

@@ -99,11 +99,13 @@ TEST(AStandby, LeavesPacketsToARestingFirstLaneAndLooksAfterEverySecondRest) {
   schedule.note_sleep(kNoon, kNoon + 2ms, true);
   EXPECT_FALSE(schedule.is_overdue(kNoon + 2200us, true));
   EXPECT_TRUE(schedule.is_overdue(kNoon + 2201us, false));
-  EXPECT_EQ(schedule.next_look(), kNoon + 4200us);
+  EXPECT_EQ(schedule.next_look(kNoon + 470us, 2ms), kNoon + 4450us);
+  EXPECT_EQ(schedule.next_look(kNoon + 1900us, 2ms), kNoon + 4450us);
   schedule.note_sleep(kNoon + 2ms, kNoon + 10ms, false);
   EXPECT_FALSE(schedule.is_overdue(kNoon + 3ms, false));
   EXPECT_TRUE(schedule.is_overdue(kNoon + 3ms, true));
-  EXPECT_LT(schedule.next_look(), kNoon);
+  EXPECT_EQ(schedule.next_look(kNoon + 3ms, 2ms), kNoon + 4450us);
+  EXPECT_EQ(schedule.next_look(kNoon + 3ms, 800us), kNoon + 3800us);
 }
 
 TEST(AStandby, SendsThePacketsThatFollowOneWhoseCaptureWasLost) {
