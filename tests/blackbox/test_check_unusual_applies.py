@@ -49,7 +49,7 @@ def test_a_forced_apply_can_be_refused_only_while_no_box_has_its_version(tmp_pat
 
 @pytest.mark.parametrize("is_replaced", [True, False])
 def test_an_apply_that_left_an_unseen_route_succeeds_only_once_another_request_has_replaced_it(tmp_path, is_replaced):
-    later = SHOW.replace('{ stream = "mix", to = "amp" }, { stream = "mix", to = "fill" }', '{ stream = "vocal", to = "wedge" }, { stream = "mix", to = "fill" }')
+    later = SHOW.replace('"mix", to = "amp"', '"vocal", to = "wedge"')
     events = ['{ at = "2s", do = "add-route", node = "amp", stream = "vocal", output = 1 }',
               '{ at = "3s", do = "add-route", node = "amp", stream = "mix", output = 1 }',
               '{ at = "5s", for = "0.1s", do = "power-off", node = "control", disk = "empty" }',
