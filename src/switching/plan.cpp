@@ -9,6 +9,7 @@
 #include "ports/memory_port.hpp"
 #include "show/addresses.hpp"
 #include "show/tree.hpp"
+#include "wire/address_text.hpp"
 
 namespace corvane::switching {
 namespace {
@@ -31,7 +32,9 @@ OuterLink outer_link(const show::Show& show, const show::Link& link, bool is_upl
   const wire::Ipv4 address = is_host && !is_wall ? show::address_of(link.lower.node, link.network) : wire::Ipv4{};
 
   if (const auto given = cabling.interfaces.extract(name)) {
-    return {[interface = given.mapped(), address](ports::Poller& poller) {
+    return {[interface = given.mapped(), name, address](ports::Poller& poller) {
+      if (address.bits != 0)
+        spdlog::info("{} is on {}, where it must have the address {}", name, interface, wire::dotted(address));
       return native::open_interface_port(poller, interface, address);
     }};
   }

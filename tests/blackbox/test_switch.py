@@ -1,16 +1,17 @@
 """`corvane switch` as a rack runs it: what it refuses, and what one node's trouble costs the others."""
 
 import contextlib
+import re
 import signal
 import subprocess
 from pathlib import Path
 
 import pytest
 from memory_machine import RACK, Machine
-from namespaces import Program
+from namespaces import LEGS, Program, open_hall
 from pace import TETHER, at_every_pace
-from product import CLUB, CORVANE
-from sound import assert_played, await_more_sound, await_sound, read_sound
+from product import CLUB, CORVANE, as_file
+from sound import assert_played, await_more_sound, await_sound, read_sound, write_noise
 
 SHOW = """
 name = "Two switches"
@@ -66,6 +67,39 @@ def test_a_node_that_is_frozen_killed_and_replaced_by_a_flood_costs_its_neighbou
             program.interrupt()
         assert_played(pace, read_sound(tmp_path / "amp.wav"), machine.noise, seconds=4)
         assert not list(jacks.iterdir())
+
+
+@at_every_pace
+def test_racks_on_real_interfaces_and_on_memory_ports_keep_one_time_and_play_one_stream(tmp_path, pace):
+    """The sender and one amplifier are on cables. The grandmaster and the other amplifier are on the switch's machine."""
+    show = as_file(pace.show(SHOW), tmp_path / "show.toml")
+    noise = write_noise(tmp_path / "music.wav")
+    with open_hall(tmp_path, pace) as hall:
+        jacks = tmp_path / "jacks"
+        for leg in LEGS:
+            cables = ",".join(f"{name}.{leg}={name}-{leg}" for name in ("box", "amp"))
+            switch = hall.start(RACK, "switch", "--network", leg, "--show", show, "--sockets", jacks, "--interface", cables)
+        switch.await_line("running")
+        numbers = dict(re.findall(r"(\w+)\.blue is on \S+, where it must have the address 10\.2\.0\.(\d+)", switch.log.read_text()))
+
+        def start_here(role, name, *options):
+            legs = [part for leg in LEGS for part in (f"--{leg}", jacks / f"{name}.{leg}")]
+            return hall.start(RACK, role, name, "--show", show, *legs, *options)
+
+        start_here("grandmaster", "gm")
+        hall.add_machine("box", numbers["box"]).start_node("device", show, "--error-ppm", 15)
+        devices = {
+            "amp": hall.add_machine("amp", numbers["amp"]).start_node("device", show, "--listen", tmp_path, "--error-ppm", -15),
+            "other": start_here("device", "other", "--listen", tmp_path),
+        }
+        for name, device in devices.items():
+            device.await_line("grandmaster gm")
+            await_sound(pace, tmp_path / f"{name}.wav")
+        pace.sleep(3)
+        for name, device in devices.items():
+            await_more_sound(pace, tmp_path / f"{name}.wav")
+            device.interrupt()
+            assert_played(pace, read_sound(tmp_path / f"{name}.wav"), noise, seconds=2)
 
 
 @pytest.mark.parametrize(
