@@ -50,3 +50,35 @@ settings that controllers send to switches, and an apply that waits for them.
 
 A wrong guess: a host's unused credit was first kept for 100 ms, as another switch's is. A burst after a silence was then read
 at once, and overflowed the host's own queue: 427 of 2,000 frames arrived. Its credit now starts at the last turn.
+
+## Speed
+
+`bench/switch-process shows/stenholt.toml` puts all of red's load on the switches, from nodes that only send and read: 490,000
+packets a second in, and 1.79 million out. All figures are cores for that one colour, with a tick of 250 µs, on a 32-core virtual
+machine whose load from other work was 60 to 400. Runs one after another differ by 10%. Two builds that run at once on the same cores agree within 3%, and are marked "paired".
+
+| Change | Before | After | |
+|---|---|---|---|
+| A ring's writer copies by `memcpy`. GCC 12 had made a loop of single bytes of `std::ranges::copy` | 2.82 | 2.01 | one run each, six processes |
+| A host that only listens gets a look in one turn of four; a backlog is played in steps of 0.5 ms | 1.98 | 1.90 | means of two, so within the noise. Kept for the steps: in one overloaded process, merging had taken 9% of the time, and then took 1% |
+| A link's flags and positions on one page | 1.89 | 1.82 | means of five, three processes |
+| A frame's lines are asked for before it is written, and the next frame's as one is read | 1.82 | 1.73 | the same |
+| Four processes, with neighbours together, in place of six | 1.94 | 1.74 | means of three. Three took 1.70, with one at 0.7 of a core |
+
+| Not kept | Before | After | |
+|---|---|---|---|
+| The heap on huge pages | 1.73 | 1.74 | means of five |
+| Prefetching every port's state and the multicast table, in passes of their own | 1.89 | 1.85 | paired. Too little for a hundred lines |
+| `rep movsb`, so that whole lines need not be read first | 2.03 | 2.17 | paired |
+| Stores that pass the cache by | 1.92 | 2.07 | paired |
+
+Ticks of 125, 250, 500 and 1,000 µs cost 2.14, 1.97, 1.88 and 1.60, once each. So most of the cost is for each frame, and a short tick is cheap.
+
+**Wrong guess:** that the profile's many single loads were misses that waited for one another, as in [cold-turns](cold-turns.md).
+Asking for them early only moved the time to the asking. What is left is flat: a quarter copies into and out of rings, and no other function has a tenth.
+A delivery costs about 1 µs here, against 0.25 to 0.5 in the flat prototype. That had one hop, no checksums, and no rings between processes,
+which a further 0.7 million frames a second cross with six. On the same busy machine, `bench/switch_rate` took 0.2 µs for each hop with no ring at all.
+
+**Found by accident.** A run with nodes of one layout of memory and switches of another made 600 plugs hang up and try again
+every 10 ms. Each hang-up started a thread to free the link's memory, the busy switch starved those threads, and it died when
+it could start no more. There are now four such threads at most, and a jack waits longer after each short-lived link, up to 0.5 s.
