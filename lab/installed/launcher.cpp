@@ -48,6 +48,12 @@ class Launcher {
     measured.cores = seconds(rig::cpu_time_used() - own_time_before) / seconds(measured.duration);
     measured.launcher_cores = seconds(rig::cpu_time_of(getpid()) - own_time_before) / seconds(measured.duration);
     std::ranges::copy(losses, std::back_inserter(measured.failures));
+    std::uint64_t went_round = 0;
+    for (NodeId node = 0; node < parts_.show.nodes.size(); ++node)
+      went_round += plant_.channel(node).header().went_round;
+    if (went_round > 0)
+      measured.warnings.push_back(
+          fmt::format("{} frames went round a queue, because the host held a switch up", went_round));
     return measured;
   }
 

@@ -88,6 +88,8 @@ class ProbeChannel {
     // A host's process writes these.
     std::atomic<TrueTime> turned;  ///< control's latest turn
     std::atomic<bool> real_time;
+
+    std::atomic<std::uint64_t> went_round;  ///< a switch's queues, in all its lives. See fabric::Transmitter
   };
 
   static Result<ProbeChannel> create(std::size_t evidence_bytes) {

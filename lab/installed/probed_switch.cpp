@@ -114,6 +114,7 @@ class ModelledHardware final : public switching::Hardware, SwitchSurroundings, e
 
   void begin_turn(TrueTime now) override {
     chassis_.move_to(now);
+    if (now >= count_due_) count_frames_that_went_round();
     orders_.read([this](Bytes message) { obey(rig::take_value<NodeOrder>(message)); });
   }
 
@@ -121,9 +122,19 @@ class ModelledHardware final : public switching::Hardware, SwitchSurroundings, e
   void deliver(fabric::PortRange from, TrueTime now) override { chassis_.deliver(from, now); }
   void run() override { chassis_.run(); }
   TrueTime next_run() const override { return std::min(chassis_.next_run(), chassis_.now() + kOrdersInterval); }
-  void finish(TrueTime now) override { chassis_.settle(now); }
+  void finish(TrueTime now) override {
+    chassis_.settle(now);
+    count_frames_that_went_round();
+  }
 
  private:
+  void count_frames_that_went_round() {
+    std::uint64_t frames = 0;
+    for (PortId port = 0; port < ports().count(); ++port) frames += ports().went_round(port);
+    context_.channel.header().went_round += frames - std::exchange(went_round_, frames);
+    count_due_ = chassis_.now() + 1s;
+  }
+
   void obey(const NodeOrder& given) {
     if (given.node != context_.channel.header().node) return obey_for_host(given);
     const auto* carrier = std::get_if<physics::SetCarrier>(&given.order);
@@ -156,6 +167,8 @@ class ModelledHardware final : public switching::Hardware, SwitchSurroundings, e
   rig::RecordWriter records_;
   physics::Chassis chassis_;
   std::map<PortId, HostCable> host_cables_;
+  std::uint64_t went_round_ = 0;
+  TrueTime count_due_;
 };
 
 }  // namespace
