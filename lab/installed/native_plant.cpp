@@ -236,8 +236,11 @@ Result<> NativePlant::start(NodeId id, const std::vector<std::string>& words, st
   const Descriptor log(open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
   if (!log) return refused("write " + path.string());
   if (!program) inherited.push_back(channel(id).header().run);
+  // A controller can be reached from beyond this machine, and so keeps its random addresses.
+  const bool is_open = program != nullptr || parts_.show.nodes[id].role == Role::controller;
+  const auto layout = is_open ? rig::Child::Layout::random : rig::Child::Layout::same;
   Result<rig::Child> child = rig::Child::start(
-      words, inherited, rig::Child::Layout::random, program,
+      words, inherited, layout, program,
       {.output = log.number(), .network = network, .priority = std::min(place.priority, kLowestRealTime)});
   if (!child) return tl::unexpected(child.error());
   os::keep_to(place.cores, child->id());

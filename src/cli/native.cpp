@@ -173,10 +173,9 @@ Result<> add_controller(const assembly::Boot& boot, const ControllerArguments& o
 }
 
 /// A box whose show has a controller may be a new one in an old show, so only its controller counts the voters.
-Result<> admit_new_show(const show::Show& file, bool controls, const Arguments& arguments) {
+Result<> check_new_voters(const show::Show& file, bool controls, const Arguments& arguments) {
   const bool founds = controls || std::ranges::count(file.nodes, show::Role::controller, &show::Node::role) == 0;
-  return assembly::admit(file).and_then(
-      [&] { return founds && !arguments.is_rehearsal ? show::check_voters_of_real_show(file) : Result<>(); });
+  return founds && !arguments.is_rehearsal ? show::check_voters_of_real_show(file) : Result<>();
 }
 
 Result<Exit> run_native(const std::string& name, ControllerArguments& office, const Arguments& arguments) {
@@ -200,6 +199,7 @@ Result<Exit> run_native(const std::string& name, ControllerArguments& office, co
   if (state && !controls && !options.disk) options.disk = std::filesystem::path(state) / "disk";
 
   Result<show::Show> file;
+  Result<> room;
   std::string mistake;
   bool is_unnamed = false;  // a file has only two of a node's names
   if (!arguments.show.empty()) {
@@ -214,9 +214,10 @@ Result<Exit> run_native(const std::string& name, ControllerArguments& office, co
     const Result<NodeId> node = file.and_then([&](const show::Show& it) { return find_node(it, name, arguments); });
     if (!node && !disk_will_do) return tl::unexpected(node.error());
     // A plant that is in service must be able to start again.
-    if (const Result<> room = node ? admit_new_show(*file, controls, arguments) : Result<>();
-        !room && !disk_will_do && !(controls && show_in_store(office, arguments.show)))
-      return fail("{}: {}", arguments.show.string(), room.error().message);
+    if (node) room = assembly::admit(*file);
+    if (const Result<> sound = node && room ? check_new_voters(*file, controls, arguments) : room;
+        !sound && !disk_will_do && !(controls && show_in_store(office, arguments.show)))
+      return fail("{}: {}", arguments.show.string(), sound.error().message);
     if (node) boot.file = &*file;
     is_unnamed = file && !node;
     boot.folder = std::filesystem::absolute(arguments.show).parent_path();
@@ -229,8 +230,7 @@ Result<Exit> run_native(const std::string& name, ControllerArguments& office, co
   spdlog::set_formatter(std::move(lines));
   if (arguments.log_json) spdlog::set_formatter(std::make_unique<JsonLines>(name));
   spdlog::set_level(arguments.verbose ? spdlog::level::debug : spdlog::level::info);
-  if (const Result<> room = boot.file ? assembly::admit(*boot.file) : Result<>(); !room)
-    spdlog::warn("{}: {}", arguments.show.string(), room.error().message);
+  if (!room) spdlog::warn("{}: {}", arguments.show.string(), room.error().message);
   if (!mistake.empty())
     spdlog::warn("it goes by its {}, as its file cannot be read: {}", controls ? "store" : "disk", mistake);
   if (is_unnamed) spdlog::warn("it goes by its disk, as {} has no such box", arguments.show.string());

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kHandOverInterval = 1s;
 constexpr Duration kSyncInterval = 10s;
 
+/// Urgent records that come within this long of each other share a write.
 constexpr Duration kWriterInterval = 50ms;
 
 /// Minutes of records for most nodes, and some megabytes of memory.
@@ -62,6 +63,7 @@ void EvidenceKeeper::hand_over() {
   }
   if (lost_ > 0) waiting_.push_back({records.front().at, evidence::Lost{std::exchange(lost_, 0)}});
   waiting_.insert(waiting_.end(), records.begin(), records.end());
+  has_waiting_.notify_one();
 }
 
 void EvidenceKeeper::write_until(const std::stop_token& stop) {
@@ -70,6 +72,10 @@ void EvidenceKeeper::write_until(const std::stop_token& stop) {
   bool failing = false;
   TrueTime sync_due = machine_now() + kSyncInterval;
   for (bool last = false; !last;) {
+    {
+      std::unique_lock lock(mutex_);
+      has_waiting_.wait(lock, stop, [this] { return !waiting_.empty(); });
+    }
     std::this_thread::sleep_for(kWriterInterval);
     last = stop.stop_requested();
     std::vector<evidence::Record> records;

@@ -14,9 +14,8 @@ namespace corvane::native {
 namespace {
 
 constexpr Duration kDrainInterval = 10ms;
-/// While records are few.
+/// While no queue would fill by over a quarter in that time.
 constexpr Duration kQuietDrainInterval = 80ms;
-constexpr std::size_t kFewRecords = 200;
 constexpr Duration kReportInterval = 1s;
 
 /// A lane's queue grows with its traffic up to this.
@@ -100,8 +99,9 @@ NodeLog::NodeLog(const show::Show& show, NodeId node, std::size_t threads,
   thread_ = std::jthread([this](const std::stop_token& stop) {
     bool is_quiet = false;
     for (TrueTime report_due = machine_now(); !stop.stop_requested();) {
-      std::this_thread::sleep_for(is_quiet ? kQuietDrainInterval : kDrainInterval);
-      is_quiet = drain(false) < kFewRecords;
+      const Duration interval = is_quiet ? kQuietDrainInterval : kDrainInterval;
+      std::this_thread::sleep_for(interval);
+      is_quiet = drain(false) * seconds(kQuietDrainInterval) / seconds(interval) < 0.25;
       if (machine_now() < report_due) continue;
       report_due = machine_now() + kReportInterval;
       tell_gaps();
@@ -154,18 +154,18 @@ std::string NodeLog::stream_name(StreamId stream) {
   return stream < show_.streams.size() ? show_.streams[stream].name : "a stream of an earlier table";
 }
 
-/// Returns how many records it took.
-std::size_t NodeLog::drain(bool is_last) {
-  std::size_t taken = 0;
+/// Returns the share of its room that the fullest queue had filled.
+double NodeLog::drain(bool is_last) {
+  double fullest = 0;
   for (std::size_t thread = 0; thread < inputs_.size(); ++thread) {
     Input& input = inputs_[thread];
     const std::size_t records = input.pass_on(merger_.input(thread));
+    fullest = std::max(fullest, static_cast<double>(records) / static_cast<double>(input.room));
     const std::size_t grown = records > input.room / 2 ? std::min(2 * input.room, kLongestBacklog) : 0;
     input.make_room(std::max(room_for(thread), grown));
-    taken += records;
   }
   merger_.release(*this, is_last);
-  return taken;
+  return fullest;
 }
 
 void NodeLog::write(const evidence::Record& record) {

@@ -62,7 +62,7 @@ class NodeLog final : private evidence::Sink {
   void write(const evidence::Record& record) override;
   std::string stream_name(StreamId stream);
   std::size_t room_for(std::size_t thread) const;
-  std::size_t drain(bool is_last);
+  double drain(bool is_last);
   void tell(const evidence::Record& record);
   void tell_start(const evidence::RouteStarted& route);
   void tell_clock(const timing::ClockStatus& status);
