@@ -69,6 +69,9 @@ Our first fix for 743000081 let a starting rack sound its old patch while its ed
 
 Three `late` nights left the list. [A fix of the checker](narrowing-the-checker.md) mended 1404400239 and 900008991. We did not trace why 582000289 passes, so its cause may remain. 543000079 now has a marked echo in place of its gap.
 
+The last five nights of that table came from about 550 fresh `--mixed --two-stores` nights, on builds from before their fixes. After the last fix, 400 from 745000000 had no wrong answer.
+The `late` ones were not traced. 743000059 lost six packets. In 744000292, 745000196, 745000239 and 745000285 a request was still pending at the end.
+
 ## Waiting for a backlog
 
 | Option | Why not |
