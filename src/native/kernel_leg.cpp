@@ -355,8 +355,10 @@ void KernelLeg::reopen() {
   reporter_.open(index_);
 }
 
-// PTP's event port comes before its general one.
-TrueTime KernelLeg::watch(std::vector<pollfd>& watched, bool is_resting) {
+// PTP's event port comes before its general one. A card's stamp grows less sure as it waits, so timing alone never
+// does.
+TrueTime KernelLeg::watch(std::vector<pollfd>& watched, Sleep sleep) {
+  const bool is_resting = sleep == Sleep::through_all_messages;
   unwatched_.clear();
   for (const auto& [name, socket] : sockets_) {
     if (socket) (is_resting ? unwatched_ : watched).push_back({.fd = socket->number(), .events = POLLIN});

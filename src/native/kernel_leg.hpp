@@ -43,7 +43,7 @@ class KernelLeg final : public NetworkLeg {
   void make_room_for(std::size_t packets) override;
   void set_source_ports(const std::vector<platform::MediaThread::SourcePort>& ports) override;
 
-  TrueTime watch(std::vector<pollfd>& watched, bool is_resting) override;
+  TrueTime watch(std::vector<pollfd>& watched, Sleep sleep) override;
   void collect(std::span<const pollfd> polled, Turn& turn) override;
   bool check_link(LocalTime now, bool may_have_lost_ptp) override;
   LocalTime end_turn(LocalTime now) override;

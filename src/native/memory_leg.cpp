@@ -83,12 +83,12 @@ void MemoryLeg::send(PortId /*port*/, Bytes frame, platform::StampTag tag) {
   if (tag != platform::kNoStamp) departures_.push_back({tag, at});
 }
 
-TrueTime MemoryLeg::watch(std::vector<pollfd>& watched, bool is_resting) {
+TrueTime MemoryLeg::watch(std::vector<pollfd>& watched, Sleep sleep) {
   ports::MemoryLink* link = plug_.link().get();
   watched.push_back(link != nullptr ? link->control_bell().to_watch() : plug_.to_watch());
   if (!departures_.empty() || has_left_frames_) return {};
-  if (link == nullptr || is_resting) return TrueTime::never();
-  link->control_bell().arm();
+  if (link == nullptr || sleep == Sleep::through_all_messages) return TrueTime::never();
+  link->control_bell().arm(sleep == Sleep::through_timing ? ports::Bell::News::other : ports::Bell::News::timing);
   // A change of carrier rings no bell that was not yet armed.
   return is_up() == counters_.carrier ? link->in().control.next_time() : TrueTime{};
 }

@@ -30,7 +30,7 @@ class MemoryLeg final : public NetworkLeg, private platform::Ports {
 
   MediaLeg& add_lane(WakeEvent& wake) override;
 
-  TrueTime watch(std::vector<pollfd>& watched, bool is_resting) override;
+  TrueTime watch(std::vector<pollfd>& watched, Sleep sleep) override;
   void collect(std::span<const pollfd> polled, Turn& turn) override;
   bool check_link(LocalTime now, bool may_have_lost_ptp) override;
   LocalTime end_turn(LocalTime now) override;

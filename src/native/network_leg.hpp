@@ -24,6 +24,9 @@ class Turn {
   virtual void departed(Leg leg, platform::StampTag tag, LocalTime stamp) = 0;
 };
 
+/// What control may sleep through, and collect afterwards.
+enum class Sleep : std::uint8_t { through_nothing, through_timing, through_all_messages };
+
 /// It shares nothing with the other leg, and never waits, so its failure cannot hold that one up.
 /// Only control calls it. Streams come and go through the MediaLeg that it keeps for each lane.
 class NetworkLeg {
@@ -58,9 +61,8 @@ class NetworkLeg {
 
   // A turn, in this order.
 
-  /// Adds the descriptors that are to end control's sleep, and returns when something else must end it. No message is
-  /// to end a rest.
-  virtual TrueTime watch(std::vector<pollfd>& watched, bool is_resting) = 0;
+  /// Adds the descriptors that are to end control's sleep, and returns when something else must end it.
+  virtual TrueTime watch(std::vector<pollfd>& watched, Sleep sleep) = 0;
 
   /// Reads a limited amount. `polled` may hold other descriptors than this leg's.
   virtual void collect(std::span<const pollfd> polled, Turn& turn) = 0;

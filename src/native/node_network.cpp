@@ -50,9 +50,9 @@ Result<std::unique_ptr<NetworkLeg>> NodeNetwork::open_leg(Leg leg, const Setting
                                      KernelLeg::Settings{settings.fixed_addresses[leg], settings.sockets_only}, woken_);
 }
 
-void NodeNetwork::wait(TrueTime until, bool is_resting) {
+void NodeNetwork::wait(TrueTime until, Sleep sleep) {
   watched_.assign(1, woken_.to_watch());
-  for (const Leg leg : kLegs) until = std::min(until, legs_[leg]->watch(watched_, is_resting));
+  for (const Leg leg : kLegs) until = std::min(until, legs_[leg]->watch(watched_, sleep));
   wait_for(watched_, until - machine_now());
 }
 

@@ -28,8 +28,8 @@ class NodeNetwork final : public platform::Network, public recording::DiscardCou
   /// Any thread may raise it, to end wait().
   WakeEvent& control_wake() { return woken_; }
 
-  /// Sleeps until `until` at most. No message ends a rest.
-  void wait(TrueTime until, bool is_resting);
+  /// Sleeps until `until` at most.
+  void wait(TrueTime until, Sleep sleep);
 
   /// After each wait().
   void collect(Turn& turn);

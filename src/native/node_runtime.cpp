@@ -160,7 +160,8 @@ void NodeRuntime::run_control(const StopCheck& stop) {
   if (options_.probe != nullptr) options_.probe->place_thread(0);
   while (!stop()) {
     const LocalTime now = clock_.now();
-    network_.wait(witness_.now() + (std::min(wake_, now + (rests_ ? kControlRest : kLongestSleep)) - now), rests_);
+    network_.wait(witness_.now() + (std::min(wake_, now + (rests_ ? kControlRest : kLongestSleep)) - now),
+                  how_to_sleep());
     network_.collect(*this);
     take_turn();
     if (const std::optional<Error> trouble = network_.take_trouble()) spdlog::warn(trouble->message);
@@ -168,9 +169,15 @@ void NodeRuntime::run_control(const StopCheck& stop) {
   clock_.write_reading();
 }
 
+// A device that is locked needs PTP's messages only by its next turn. Each would otherwise wake it by itself.
+Sleep NodeRuntime::how_to_sleep() const {
+  if (rests_) return Sleep::through_all_messages;
+  const bool is_locked = status_recorder_.last_status().state == timing::LockState::locked;
+  return !lanes_.empty() && is_locked ? Sleep::through_timing : Sleep::through_nothing;
+}
+
 void NodeRuntime::take_turn() {
-  end_batch();
-  clock_.begin_turn();
+  if (!std::exchange(has_unrun_batch_, false)) clock_.begin_turn();
   check_links();
   if (options_.probe != nullptr) options_.probe->before_turn(panel_);
   if (options_.accepts_cables != nullptr && options_.accepts_cables->exchange(false)) {
@@ -205,14 +212,9 @@ void NodeRuntime::check_links() {
 }
 
 TrueTime NodeRuntime::begin() {
-  end_batch();
+  if (std::exchange(has_unrun_batch_, true)) host_->run();
   clock_.begin_turn();
-  has_unrun_batch_ = true;
   return witness_.now();
-}
-
-void NodeRuntime::end_batch() {
-  if (std::exchange(has_unrun_batch_, false)) host_->run();
 }
 
 }  // namespace corvane::native

@@ -40,9 +40,9 @@ class NodeRuntime final : private Turn {
   void follow_settings(const control::NodeSettings& settings);
 
   void run_control(const StopCheck& stop);
+  Sleep how_to_sleep() const;
   void take_turn();
   void check_links();
-  void end_batch();
 
   TrueTime begin() override;
   LocalTime stamp(TrueTime at) const override { return clock_.stamp(at); }

@@ -7,15 +7,18 @@
 namespace corvane::ports {
 
 // With the fence in arm(), either the peer sees the frames or this side sees the flag.
-void Bell::ring() const {
+void Bell::ring(News news) const {
   std::atomic_thread_fence(std::memory_order_seq_cst);
-  if (peers_->load(std::memory_order_relaxed) == 0 || peers_->exchange(0, std::memory_order_relaxed) == 0) return;
+  const std::uint32_t least = peers_->load(std::memory_order_relaxed);
+  if (least == 0 || least > static_cast<std::uint32_t>(news) || peers_->exchange(0, std::memory_order_relaxed) == 0)
+    return;
   const char byte = 0;
   send(socket_.number(), &byte, 1, MSG_DONTWAIT | MSG_NOSIGNAL);
 }
 
-void Bell::arm() {
-  if (own_->load(std::memory_order_relaxed) == 0) own_->store(1, std::memory_order_relaxed);
+void Bell::arm(News least) {
+  const auto flag = static_cast<std::uint32_t>(least);
+  if (own_->load(std::memory_order_relaxed) != flag) own_->store(flag, std::memory_order_relaxed);
   std::atomic_thread_fence(std::memory_order_seq_cst);
 }
 

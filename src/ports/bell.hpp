@@ -14,14 +14,18 @@ class Bell {
  public:
   using Flag = std::atomic<std::uint32_t>;
 
+  /// In rising order. PTP's messages can wait for a reader's next turn, since their stamps are in the ring.
+  enum class News : std::uint32_t { timing = 1, other };
+
   /// The flags are in the link's shared memory.
   Bell(Descriptor socket, Flag& own, Flag& peers) : socket_(std::move(socket)), own_(&own), peers_(&peers) {}
 
-  /// After writing frames, from any thread. It makes a system call only if the peer has armed its bell.
-  void ring() const;
+  /// After writing frames, from any thread. It makes a system call only if the peer has armed its bell for
+  /// such news.
+  void ring(News news = News::other) const;
 
   /// For the one thread that waits. Look at the rings once more after this, and only then sleep on to_watch().
-  void arm();
+  void arm(News least = News::timing);
 
   /// Spares the peer a system call, if the sleep ended for another reason.
   void disarm() { own_->store(0, std::memory_order_relaxed); }

@@ -47,12 +47,15 @@ class MemoryPort : public Port {
     const std::optional<wire::Datagram> datagram = wire::peek_udp(frame);
     const bool is_media = datagram && wire::is_stream(datagram->destination);
     (is_media ? link_->out().media : link_->out().control).write(at, frame);
-    (is_media ? has_sent_media_ : has_sent_control_) = true;
+    const std::uint16_t udp_port = datagram ? datagram->destination.port : 0;
+    const bool is_timing = udp_port == wire::ptp::kEventPort || udp_port == wire::ptp::kGeneralPort;
+    (is_media ? has_sent_media_ : is_timing ? has_sent_timing_ : has_sent_control_) = true;
   }
 
   TrueTime flush(TrueTime now) final {
     if (std::exchange(has_sent_media_, false)) link_->media_bell().ring();
     if (std::exchange(has_sent_control_, false)) link_->control_bell().ring();
+    if (std::exchange(has_sent_timing_, false)) link_->control_bell().ring(Bell::News::timing);
     if (!has_news_) return TrueTime::never();
     // However often the peer rings or plugs in, it gets this much of the switch's time and no more.
     if (now < news_due_) return news_due_;
@@ -159,6 +162,7 @@ class MemoryPort : public Port {
 
   bool has_sent_media_ = false;
   bool has_sent_control_ = false;
+  bool has_sent_timing_ = false;
   bool has_news_ = false;
   TrueTime news_due_;
   std::uint64_t losses_ = 0;

@@ -78,7 +78,7 @@ class AMemoryLeg : public testing::Test {
   /// A turn of control, long enough after the last for another try at the jack. True if the carrier changed.
   bool take_turn() {
     std::vector<pollfd> watched;
-    leg.watch(watched, false);
+    leg.watch(watched, Sleep::through_nothing);
     wait_for(watched, 0ns);
     leg.collect(watched, control);
     local += ports::Plug::kRetryInterval;
@@ -181,7 +181,8 @@ TEST_F(AMemoryLeg, FollowsTheCarrierThatTheSwitchShows) {
   start_switch();
   link->set_enabled(false);
   std::vector<pollfd> watched;
-  EXPECT_EQ(leg.watch(watched, false), TrueTime{}) << "it would sleep through a change that rang no bell";
+  EXPECT_EQ(leg.watch(watched, Sleep::through_nothing), TrueTime{})
+      << "it would sleep through a change that rang no bell";
   EXPECT_TRUE(take_turn());
   EXPECT_FALSE(leg.counters().carrier);
   first.send({{}, kStream, 0, Blob{1}}, false);
@@ -218,7 +219,7 @@ TEST_F(AMemoryLeg, LeavesAFrameUntilItIsDueAndSaysWhenThatIs) {
   EXPECT_THAT(control.arrivals, IsEmpty());
   std::vector<pollfd> watched;
   EXPECT_EQ(first.watch(watched), TrueTime{1001});
-  EXPECT_EQ(leg.watch(watched, false), TrueTime{1002});
+  EXPECT_EQ(leg.watch(watched, Sleep::through_nothing), TrueTime{1002});
 
   media.now = control.now = {1002};
   take_turn();
@@ -305,6 +306,23 @@ TEST_F(AMemoryLeg, IsWokenByAPacketOnlyWhileItsLaneWatches) {
   EXPECT_TRUE(rings(watched));
   first.collect(watched, media);
   EXPECT_FALSE(rings(watched));
+}
+
+TEST_F(AMemoryLeg, IsWokenByWhatControlDoesNotSleepThrough) {
+  using News = ports::Bell::News;
+  start_switch();
+  const auto wakes = [&](Sleep sleep, News news) {
+    std::vector<pollfd> watched;
+    leg.watch(watched, sleep);
+    link->control_bell().ring(news);
+    wait_for(watched, 0ns);
+    leg.collect(watched, control);
+    return watched.at(0).revents != 0;
+  };
+  EXPECT_TRUE(wakes(Sleep::through_nothing, News::timing));
+  EXPECT_FALSE(wakes(Sleep::through_timing, News::timing));
+  EXPECT_TRUE(wakes(Sleep::through_timing, News::other));
+  EXPECT_FALSE(wakes(Sleep::through_all_messages, News::other));
 }
 
 TEST_F(AMemoryLeg, SaysSoWhenPacketsWereOverwrittenBeforeItsLaneReadThem) {

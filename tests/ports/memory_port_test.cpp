@@ -127,6 +127,22 @@ TEST_F(MemoryPorts, ABellRingsOnlyIfItIsArmedAndOnlyForItsOwnRing) {
   EXPECT_FALSE(is_ringing(link.media_bell()));
 }
 
+TEST_F(MemoryPorts, TimingRingsOnlyAPlugThatHasAskedForIt) {
+  Plug plug(path);
+  ASSERT_TRUE(plug_in(plug));
+  Bell& bell = plug.link()->control_bell();
+  const auto rings = [&](Bell::News least, const Blob& frame) {
+    bell.clear();
+    bell.arm(least);
+    port->send(frame, now, platform::kNoStamp);
+    turn(*port);
+    return is_ringing(bell);
+  };
+  EXPECT_TRUE(rings(Bell::News::timing, timing_frame()));
+  EXPECT_FALSE(rings(Bell::News::other, timing_frame()));
+  EXPECT_TRUE(rings(Bell::News::other, frame_to({kHost, wire::kControlPort})));
+}
+
 TEST_F(MemoryPorts, APlugThatNeverReadsItsBellCannotBlockTheSwitch) {
   Plug plug(path);
   ASSERT_TRUE(plug_in(plug));
