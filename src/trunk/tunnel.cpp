@@ -76,7 +76,23 @@ std::size_t TunnelSpec::batch_bytes() const { return (kShortestBatch / piece_byt
 // ---- Sending
 
 TunnelSender::TunnelSender(const TunnelSpec& spec, Dispatch post)
-    : spec_(spec), post_(std::move(post)), store_(bytes_in_flight(spec)), kept_(pieces_in_flight(spec)) {}
+    : spec_(spec),
+      post_(std::move(post)),
+      store_bytes_(bytes_in_flight(spec) / 2 * 2),
+      store_(std::make_unique_for_overwrite<std::uint8_t[]>(store_bytes_)),
+      kept_(pieces_in_flight(spec)) {}
+
+// The store is a ring. Once one half has been in use for the patience, nothing in the other is wanted any more, so the
+// rest of this one is skipped.
+MutableBytes TunnelSender::make_room(std::size_t size, LocalTime now) {
+  const std::size_t half = store_bytes_ / 2;
+  const std::size_t left = half - stored_ % half;
+  if (left <= size || now - half_began_ > spec_.patience) {
+    stored_ += left;
+    half_began_ = now;
+  }
+  return {&store_[stored_ % store_bytes_], size};
+}
 
 void TunnelSender::send(Bytes batch, LocalTime now) {
   CORVANE_ASSERT(batch.size() <= spec_.batch_bytes());
@@ -85,9 +101,7 @@ void TunnelSender::send(Bytes batch, LocalTime now) {
     const Bytes bytes = batch.first(std::min(batch.size(), spec_.piece_bytes()));
     batch = batch.subspan(bytes.size());
     const std::size_t size = kPieceHeaderBytes + bytes.size();
-    if (const std::size_t left = store_.size() - stored_ % store_.size(); left < size) stored_ += left;
-
-    ByteWriter out(MutableBytes(store_).subspan(stored_ % store_.size()));
+    ByteWriter out(make_room(size, now));
     out(Kind::piece, next_, place, pieces, now);
     copy_bytes(bytes, out.take(bytes.size()).data());
     kept_[next_ % kept_.size()] = {next_, stored_, size, now, now};
@@ -103,10 +117,10 @@ void TunnelSender::hear_want(Bytes content, LocalTime now, Way way) {
   for (Bytes rest = content.subspan(1); rest.size() >= 8; rest = rest.subspan(8)) {
     const auto number = load_be<std::uint64_t>(rest.data());
     Kept& piece = kept_[number % kept_.size()];
-    const bool whole = piece.number == number && piece.size > 0 && stored_ - piece.position <= store_.size();
+    const bool whole = piece.number == number && piece.size > 0 && stored_ - piece.position <= store_bytes_;
     if (!whole || now - piece.sent > spec_.patience || now < piece.next_repeat) continue;
     piece.next_repeat = now + kFirstWaitForARepeat / 2;
-    const MutableBytes kept = MutableBytes(store_).subspan(piece.position % store_.size(), piece.size);
+    const MutableBytes kept(&store_[piece.position % store_bytes_], piece.size);
     kept[kPlaceAt] |= kRepeated;
     post_(kept, way);
   }

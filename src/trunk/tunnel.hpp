@@ -76,6 +76,8 @@ class TunnelSender {
   std::uint64_t pieces_sent() const { return next_; }
 
  private:
+  MutableBytes make_room(std::size_t size, LocalTime now);
+
   struct Kept {
     std::uint64_t number = ~0ULL;
     std::uint64_t position = 0;  ///< counted through every turn of the store
@@ -88,7 +90,9 @@ class TunnelSender {
   Dispatch post_;
   LocalTime spoke_;
   std::optional<LocalTime> diverts_until_;
-  std::vector<std::uint8_t> store_;
+  std::size_t store_bytes_;
+  std::unique_ptr<std::uint8_t[]> store_;  ///< touched only as far as the real load needs
+  LocalTime half_began_;
   std::vector<Kept> kept_;
   std::uint64_t stored_ = 0;
   std::uint64_t next_ = 0;

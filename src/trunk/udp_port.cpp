@@ -17,6 +17,7 @@ constexpr std::size_t kMostWaitingStamps = 64;
 
 /// With less, a switch that is kept off its core for so long loses what then has to be repaired.
 constexpr Duration kLeastBuffered = 20ms;
+constexpr std::size_t kEnoughBuffer = 4 << 20;
 
 /// However much junk comes, it wakes an idle switch no more often than this, or than its tick.
 constexpr Duration kBetweenWakes = 1ms;
@@ -162,7 +163,8 @@ Result<std::unique_ptr<ports::Port>> UdpPorts::open(ports::Poller& poller, std::
                                                   ? UdpSocket::open({own_.address, 0}, buffer_bytes)
                                                   : UdpSocket::open_shared(own_, buffer_bytes, listening_);
   if (!socket) return fail("the trunk {}: {}", name, socket.error().message);
-  if (const std::size_t least = bytes_in(kLeastBuffered, settings); (*socket)->buffer_bytes() < least) {
+  if (const std::size_t least = std::min(bytes_in(kLeastBuffered, settings), kEnoughBuffer);
+      (*socket)->buffer_bytes() < least) {
     spdlog::warn("the trunk {} has a buffer of only {} bytes; raise net.core.rmem_max and wmem_max to {} or more", name,
                  (*socket)->buffer_bytes(), least);
   }

@@ -1,6 +1,7 @@
 #include "trunk/trunk.hpp"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include "trunk/cable.hpp"
 #include "wire/frame.hpp"
@@ -98,6 +99,22 @@ TEST(Trunk, RepairsAllWithin300MsOverARoundTripOf80) {
   EXPECT_EQ(flow.owed.size(), 0);
   EXPECT_LT(flow.slowest, 280ms);
   EXPECT_LT(cable.listener.bytes_sent, flow.bytes * 115 / 100);
+}
+
+TEST(Trunk, TakesMemoryForItsLoadAndNotForItsBandwidth) {
+  const auto page_faults = [] {
+    rusage usage{};
+    getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_minflt;
+  };
+  Cable cable;
+  cable.listener.settings.bits_per_second = cable.caller.settings.bits_per_second = 10'000'000'000;
+  cable.connect();
+  Flow flow(cable, cable.caller, cable.listener);
+  const auto before = page_faults();
+  flow.carry(20s);
+  EXPECT_GT(flow.bytes, 50'000'000);
+  EXPECT_LT(page_faults() - before, 2000);
 }
 
 TEST(Trunk, PacksSmallFramesIntoFullDatagrams) {
