@@ -151,6 +151,7 @@ void add_field_account(Json& out, const FieldAccount& field) {
     out[unknown] = nullptr;
   out["gaps_sent"] = field.gaps_sent;
   out["gaps_not_sent"] = field.gaps_not_sent;
+  out["packets_compared"] = field.packets_compared;
   out["no_clean_stop"] = field.still_running;
   out["not_judged"] = Json::object();
   for (const Promise promise : kPromises) {

@@ -25,6 +25,8 @@ struct RouteAccount {
   Spans reported_twice{};
   Spans overrun{};  ///< by their reports. A sound card that stalls loses what it had already been given
   Spans played_twice{};
+  Spans compared{};                                 ///< with the test signal, by the receiver
+  Spans wrong{};                                    ///< of those
   std::map<std::int64_t, Spans> played_by_shift{};  ///< the sender's number for a packet is less by the shift
   Duration renumbering{};
 

@@ -37,11 +37,13 @@ class MediaJudge {
     accuse(Promise::gaps, route.reported & sounded & route.running, "played, and a gap was reported");
     accuse(Promise::gaps, route.reported_twice & route.running, "came in two reports of a gap");
     accuse(Promise::play, route.played_twice, "played twice");
+    accuse(Promise::play, route.wrong, "played, and differed from the test signal");
     for (const auto& [shift, played] : route.played_by_shift)
       accuse(Promise::play, played & shifted(skipped(route.stream), shift), "played, and the sender never sent them");
 
     report_[Promise::gaps].exercised |= !route.running.empty();
     report_.media.packets_played += count(sounded & route.played);
+    report_.field->packets_compared += count(sounded & route.compared);
     report_.media.gaps_true += count(missed);
     report_.media.gaps_reported += count(route.reported & route.running);
     note_gaps(receiver, route, missed);
@@ -52,15 +54,21 @@ class MediaJudge {
     const FieldAccount& field = *report_.field;
     std::string& judged = inquiry_.coverage(Promise::play).judged;
     judged = counted(media.packets_played, "packet") + " played";
+    if (field.packets_compared > 0)
+      judged += fmt::format(", and {} compared with the test signal", field.packets_compared);
     if (media.gaps_true > 0) {
       judged += fmt::format("; of {} missed, senders sent {} and skipped {}", counted(media.gaps_true, "packet"),
                             field.gaps_sent, field.gaps_not_sent);
       if (const std::uint64_t rest = media.gaps_true - field.gaps_sent - field.gaps_not_sent; rest > 0)
         judged += fmt::format(", and for {} no sender has evidence", rest);
     }
-    inquiry_.coverage(Promise::play).unjudged =
-        "whether a missed packet was owed, since faults are not recorded; nor the sound itself, since no node has its "
-        "source";
+    std::string& unjudged = inquiry_.coverage(Promise::play).unjudged;
+    unjudged = "whether a missed packet was owed, since faults are not recorded";
+    if (field.packets_compared == 0) {
+      unjudged += "; nor the sound itself, since no node has its source";
+    } else if (field.packets_compared < media.packets_played) {
+      unjudged += "; nor the sound of the packets that were not compared";
+    }
     inquiry_.coverage(Promise::gaps).judged = fmt::format("{} missed, {} reported", counted(media.gaps_true, "packet"),
                                                           counted(media.gaps_reported, "packet"));
     if (!report_[Promise::gaps].exercised)

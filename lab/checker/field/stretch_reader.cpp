@@ -261,6 +261,13 @@ void StretchReader::note_played(RouteAccount& route, Span packets, const media::
   route.played_by_shift[displacement.packets] += packets;
 }
 
+// A node with no show file numbers the streams in its own way, and so expects another signal than its senders make.
+void StretchReader::note_content(RouteAccount& route, Span packets, evidence::Outcome outcome) const {
+  if (account_.header.nodes.empty()) return;
+  if (outcome == evidence::Outcome::wrong) route.wrong += packets;
+  if (outcome == evidence::Outcome::wrong || outcome == evidence::Outcome::intact) route.compared += packets;
+}
+
 void StretchReader::take(const evidence::Played& played) {
   RouteAccount* route = route_of(played.output, played.stream);
   if (!route || route->cadence.is_video() || played.outcome == evidence::Outcome::late || played.samples == 0) return;
@@ -275,7 +282,9 @@ void StretchReader::take(const evidence::Played& played) {
   for (const StreamId other : paired_with_[{played.output, played.stream}]) {
     if (RouteAccount* others = route_of(played.output, other)) others->covered += samples;
   }
-  note_played(*route, {route->cadence.first_heard(played.stamp), route->cadence.first_from(end)}, played.displacement);
+  const Span packets{route->cadence.first_heard(played.stamp), route->cadence.first_from(end)};
+  note_played(*route, packets, played.displacement);
+  note_content(*route, packets, played.outcome);
 
   const auto open = open_.find(played.output);
   if (open == open_.end() || open->second.route.stream != played.stream || played.stamp < open->second.route.from)
@@ -290,6 +299,7 @@ void StretchReader::take(const evidence::Shown& shown) {
   const Span packets{shown.first, shown.first + shown.packets};
   route->played_twice += route->played & packets;
   note_played(*route, packets, shown.displacement);
+  note_content(*route, packets, shown.outcome);
 }
 
 void StretchReader::take(const media::Gap& gap) {

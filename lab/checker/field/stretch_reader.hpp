@@ -69,6 +69,7 @@ class StretchReader {
   void close_status();
   void close_state();
   void close_route(const OpenRoute& open, media::SampleTime until);
+  void note_content(RouteAccount& route, Span packets, evidence::Outcome outcome) const;
   void note_played(RouteAccount& route, Span packets, const media::Displacement& displacement);
   void note_first_packet(const RouteAccount& route, media::PacketNumber packet);
   RouteAccount* route_of(media::OutputId output, StreamId stream);
