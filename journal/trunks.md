@@ -72,6 +72,28 @@ A port for each trunk would have been simpler than one shared port, but would ha
 The costs in `deploy/capacity.cpp` are the least that were measured, so that it refuses only what cannot work: 0.45% of a core for an idle node, and 2.5 µs for each packet received and 7.5 for each sent. They give Stenholt 11 cores, where its nodes took 10 to 12 at 100 ms.
 A frame on a trunk is put at 0.4 µs and 1.2 ns a byte at each end.
 
+## Placement
+
+Nodes were shared out in the show's order. Narrow Stenholt then put 1,174 Mb/s on red's hub, and ten sites 3,671, where the rented machines carry about 900.
+
+| The busiest of 12 machines, for narrow Stenholt, in a model | Mb/s |
+|---|---|
+| The show's order, with groups of 8 | 1,159 |
+| Groups of 3, 4 or 6 | 1,037 to 1,148 |
+| A trunk between every two machines, and no hubs | 964 |
+| **Each node moved to where the trunks are strained least, with 25% of slack in cores** | 394 |
+| The same with 100% of slack | 146, with the work on half of the machines |
+
+**A wrong guess.** The hubs looked like the cause, but a mesh hardly helps: the stage boxes filled one machine and the consoles another. The search takes 0.1 s for Stenholt, and 6 s for ten sites.
+For ten sites on 100 machines, groups of ten would follow the sites: without the search they gave 1,251 Mb/s, against 3,559 for groups of eight. They have not been tried with it.
+
+## Rehearsing
+
+The checker of a real show's evidence counted a packet as played even when its receiver had found it `wrong`, since no such receiver had ever had a source to compare with. It now breaks `play`.
+The test signal depends on a stream's place in the show file, so with `--test-signal` the devices are given that file. That flatters a cold start.
+
+A trunk's store for repairs was sized by its bandwidth, and zeroed. At 10 Gb/s a hub took 9 s to open eight trunks on a busy host. The store is now two halves that are used in turn, each only for as long as the latency, so it takes memory by the real load.
+
 ## Testing without netem
 
 The kernel that the tests ran on has no netem. `tests/probe/rough_path.cpp` delays, loses and translates addresses in a process instead, and can run on the fake clock. With repair and the floor taken out, all three tests on namespaces failed.

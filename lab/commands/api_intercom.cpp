@@ -154,14 +154,24 @@ std::string operator_token(const std::filesystem::path& tokens) {
   return {};
 }
 
+std::vector<std::string> apis_in(const rig::Settings& settings) {
+  std::vector<std::string> apis;
+  for (const auto& [node, post] : settings.controllers) apis.push_back(post.api);
+  return apis;
+}
+
 }  // namespace
 
 ApiIntercom::ApiIntercom(const rig::Settings& settings, const ControllerArguments& office)
+    : ApiIntercom(apis_in(settings), office.tokens, office.tls_certificate) {}
+
+ApiIntercom::ApiIntercom(const std::vector<std::string>& apis, const std::filesystem::path& tokens,
+                         const std::filesystem::path& trusted)
     : call_sign_("crew-" + api::fresh_request_id().substr(0, 6)),
-      token_(operator_token(office.tokens)),
-      certificate_{office.tls_certificate} {
-  for (const auto& [node, post] : settings.controllers) {
-    if (const auto address = http::Address::parse(post.api)) controllers_.push_back(*address);
+      token_(operator_token(tokens)),
+      certificate_{trusted} {
+  for (const std::string& api : apis) {
+    if (const auto address = http::Address::parse(api)) controllers_.push_back(*address);
   }
   // Now, while this thread still has ordinary priority for them to inherit.
   while (workers_.size() < kWorkers) workers_.emplace_back([this](const std::stop_token& stop) { work(stop); });
@@ -230,7 +240,8 @@ Outcome ApiIntercom::try_each_controller(Call& call, Lines& lines) {
 
     // A standby names the leader, which may be on another machine.
     const auto leader = http::Address::parse(response ? http::field(response->headers, "location") : "");
-    if (leader && std::ranges::count(lines, *leader, &http::Client::address) == 0)
+    if (leader && leader->tls >= lines[line].address().tls &&
+        std::ranges::count(lines, *leader, &http::Client::address) == 0)
       lines.emplace_back(*leader, certificate_);
   }
   return Outcome::unavailable;

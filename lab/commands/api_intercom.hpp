@@ -19,6 +19,11 @@ class ApiIntercom final : public worlds::Intercom {
  public:
   /// It uses the first operator's token of the controllers' own, and trusts their own certificate.
   ApiIntercom(const rig::Settings& settings, const ControllerArguments& office);
+  ApiIntercom(const std::vector<std::string>& apis, const std::filesystem::path& tokens,
+              const std::filesystem::path& trusted);
+
+  /// As of the last collect().
+  std::size_t unanswered() const { return unanswered_; }
 
   std::string call_sign() const override { return call_sign_; }
   void send(control::Request request, std::optional<Duration> ahead, TrueTime now) override;

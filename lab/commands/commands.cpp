@@ -1,6 +1,7 @@
 #include "commands/commands.hpp"
 
 #include "commands/check.hpp"
+#include "commands/crew.hpp"
 #include "commands/fault.hpp"
 #include "commands/node.hpp"
 #include "commands/plan.hpp"
@@ -11,15 +12,11 @@
 namespace corvane::cli {
 
 LaboratoryCommands laboratory_commands() {
-  return {{"rehearse", declare_rehearse},
-          {"check", declare_check},
-          {"plan", declare_rig_plan},
-          {"up", declare_up},
-          {"fault", declare_fault},
-          {"device", declare_rig_node},
-          {"switch", declare_laboratory_switch},
-          {"grandmaster", declare_rig_node},
-          {"controller", declare_rig_node},
+  return {{"rehearse", declare_rehearse},    {"check", declare_check},
+          {"plan", declare_rig_plan},        {"up", declare_up},
+          {"fault", declare_fault},          {"crew", declare_crew},
+          {"device", declare_rig_node},      {"switch", declare_laboratory_switch},
+          {"grandmaster", declare_rig_node}, {"controller", declare_rig_node},
           {"wall", declare_rig_node}};
 }
 

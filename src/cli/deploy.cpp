@@ -9,6 +9,8 @@
 #include "cli/plan.hpp"
 #include "cli/show_options.hpp"
 #include "deploy/folder.hpp"
+#include "deploy/tree.hpp"
+#include "deploy/trunk_loads.hpp"
 #include "show/words.hpp"
 
 namespace corvane::cli {
@@ -18,7 +20,7 @@ struct Arguments {
   PlanArguments show;
   std::filesystem::path machines;
   std::filesystem::path out;
-  bool is_first = false;
+  deploy::Choices choices;
 };
 
 /// As each node would when it starts.
@@ -52,10 +54,14 @@ void print_restarts(const deploy::Deployment& deployment) {
 }
 
 Exit print_next_steps(const deploy::Deployment& deployment, const std::filesystem::path& out) {
-  for (std::size_t machine = 0; machine < deployment.placement.size(); ++machine) {
+  const bool has_trunks = deploy::joining_of(deployment.machines) == deploy::Joining::trunks;
+  const deploy::TrunkLoads loads(deployment.show, deployment.machines, deployment.placement);
+  for (show::MachineId machine = 0; machine < deployment.placement.size(); ++machine) {
     const std::size_t nodes = deployment.placement[machine].size();
-    fmt::print("{}: {} node{}\n", (out / deployment.machines.list[machine].name).string(), nodes,
-               nodes == 1 ? "" : "s");
+    fmt::print("{}: {} node{}", (out / deployment.machines.list[machine].name).string(), nodes, nodes == 1 ? "" : "s");
+    if (has_trunks)
+      fmt::print(", {:.0f} Mb/s out and {:.0f} in", loads.of(machine).bits_out / 1e6, loads.of(machine).bits_in / 1e6);
+    fmt::print("\n");
   }
   fmt::print(
       "On each machine, install the package, copy its folder's contents to /, and run\n"
@@ -64,6 +70,7 @@ Exit print_next_steps(const deploy::Deployment& deployment, const std::filesyste
       "Have browsers trust {}, and give it to commands on other machines as --ca.\n",
       fmt::join(deployment.controller_urls(), " or "), (out / "tokens").string(), (out / "authority.crt").string());
   if (deployment.etcd_members() > 0) fmt::print("The first three machines also need etcd-server and curl.\n");
+  if (deployment.has_test_signal) fmt::print("For the test signal, each machine also needs the package corvane-lab.\n");
   print_restarts(deployment);
   return Exit::ok;
 }
@@ -77,14 +84,16 @@ Action declare_deploy(CLI::App& options) {
   options.add_option("--out", given->out, "A new folder, or that of an earlier deployment")
       ->type_name("DIR")
       ->required();
-  options.add_flag("--first", given->is_first, "The keys that are in --out have never been deployed");
+  options.add_flag("--first", given->choices.is_first, "The keys that are in --out have never been deployed");
+  options.add_flag("--test-signal", given->choices.has_test_signal,
+                   "For a rehearsal: devices send a test signal, and check every sample that they play");
   declare_show_options(options, given->show.reading);
   return [given] {
     return given->show.load().and_then([&](const show::Show& show) {
       return show::load_machines(given->machines)
           .and_then([&](const show::Machines& machines) {
             return check_options(show, machines).and_then([&] {
-              return deploy::write_deployment(show, machines, given->out, given->is_first);
+              return deploy::write_deployment(show, machines, given->out, given->choices);
             });
           })
           .map([&](const deploy::Deployment& deployment) { return print_next_steps(deployment, given->out); });

@@ -28,6 +28,8 @@ corvane plan shows/club.toml
 corvane plan shows/stenholt.toml scenarios/bad-night.toml --latency-ms 3.5
 corvane plan shows/club.toml --measure       what latency can this machine hold?
 corvane deploy shows/club.toml --machines machines.toml --out plant   a folder for each machine
+corvane deploy shows/club.toml --machines machines.toml --out trial --test-signal   to rehearse on them
+corvane crew trial scenarios/changeover.toml
 corvane network-test --red eth0 --blue eth1 --respond   on one machine, at the far end of the venue
 corvane network-test --red eth0 --blue eth1             on another
 corvane network-test --red eth0 --blue eth1 --show shows/venue.toml --load 300   priority too; never in a show

@@ -68,6 +68,7 @@ const std::vector<Command> kCommands = {
     {"box", "List new boxes, adopt one, or replace a dead one with a spare", declare_box},
     {"key", "Make and change keys", declare_key},
     {"fault", "Break something in a running plant", nullptr},
+    {"crew", "Make a scenario's requests of a deployed plant", nullptr},
     {"run", "Run one box of a small show: a device, and any controller that is on it", declare_node},
     {"device", "Run one device, on real interfaces", declare_node},
     {"switch", "Run switches of one network, for nodes on this machine and on real interfaces", declare_switch},

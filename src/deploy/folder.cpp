@@ -275,11 +275,12 @@ Result<> write_file(const fs::path& path, const File& file) {
   });
 }
 
-/// A sender needs its own WAV files, and a controller checks them all.
+/// A sender needs its own WAV files, and a controller checks them all. So does a receiver in a rehearsal.
 void copy_wavs(const Deployment& deployment, show::MachineId machine, const fs::path& root) {
   for (const show::Stream& stream : deployment.show.streams) {
     const auto needs_it = [&](NodeId it) {
-      return it == stream.sender || deployment.show.nodes[it].role == show::Role::controller;
+      return it == stream.sender || deployment.has_test_signal ||
+             deployment.show.nodes[it].role == show::Role::controller;
     };
     if (stream.wav.empty() || std::ranges::none_of(deployment.placement[machine], needs_it)) continue;
     const fs::path copy = "etc/corvane" / show::deployed_name(stream.wav_name);
@@ -329,8 +330,8 @@ Result<> write_machine(Deployment& deployment, show::MachineId machine, const fs
 }
 
 Result<Deployment> write_all(const show::Show& show, const show::Machines& machines, const fs::path& out,
-                             bool is_first) {
-  Result<Json> index = check_names(show, machines).and_then([&] { return earlier_index(out, is_first); });
+                             const Choices& choices) {
+  Result<Json> index = check_names(show, machines).and_then([&] { return earlier_index(out, choices.is_first); });
   if (!index) return tl::unexpected(index.error());
   add_former_names(*index, out);
   if (const Result<> known = check_history(*index, show, out); !known) return tl::unexpected(known.error());
@@ -345,6 +346,7 @@ Result<Deployment> write_all(const show::Show& show, const show::Machines& machi
   const bool had_etcd = index->value("etcd", index->value("controllers", Names{}).size() > 1);
   Deployment deployment{std::move(earlier->installed), *show_file, machines, *placement, had_etcd};
   deployment.numbers = earlier->numbers;
+  deployment.has_test_signal = choices.has_test_signal;
   for (const show::Node& node : show.nodes) {
     Result<std::vector<std::string>> options = options_of(machines, node.name);
     if (!options) return tl::unexpected(options.error());
@@ -369,14 +371,30 @@ Result<Deployment> write_all(const show::Show& show, const show::Machines& machi
 }  // namespace
 
 Result<Deployment> write_deployment(const show::Show& show, const show::Machines& machines, const fs::path& out,
-                                    bool is_first) {
+                                    const Choices& choices) {
   try {
-    return write_all(show, machines, out, is_first);
+    return write_all(show, machines, out, choices);
   } catch (const fs::filesystem_error& error) {
     return fail("{}: {}", error.path1().string(), error.code().message());
   } catch (const Json::exception&) {
     return damaged_index(out);
   }
+}
+
+Result<CrewAccess> read_crew_access(const fs::path& out) {
+  std::ifstream file(out / kIndex);
+  if (!file) return fail("{} has no {}; name the --out of `corvane deploy`", out.string(), kIndex);
+  try {
+    const Json index = Json::parse(file);
+    for (const Json& machine : index.at("machines")) {
+      const fs::path show = out / machine.at("name").get<std::string>() / "etc/corvane/show.toml";
+      if (std::ifstream(show))
+        return CrewAccess{index.at("controllers"), out / kTokens, (out / kAuthority).string() + ".crt", show};
+    }
+  } catch (const Json::exception&) {
+    return damaged_index(out);
+  }
+  return fail("no machine's folder in {} has a show.toml; run `corvane deploy` again", out.string());
 }
 
 }  // namespace corvane::deploy

@@ -7,9 +7,23 @@
 
 namespace corvane::deploy {
 
-/// `out` is new, or holds an earlier deployment, whose keys, tokens and placement are then kept. A new folder may hold
-/// keys only if `is_first` says that they have never been deployed.
+struct Choices {
+  bool is_first = false;         ///< the keys in a new folder have never been deployed. Else it may hold none
+  bool has_test_signal = false;  ///< see Deployment
+};
+
+/// `out` is new, or holds an earlier deployment, whose keys, tokens and placement are then kept.
 Result<Deployment> write_deployment(const show::Show& show, const show::Machines& machines,
-                                    const std::filesystem::path& out, bool is_first);
+                                    const std::filesystem::path& out, const Choices& choices);
+
+/// What a client needs of a deployment's folder.
+struct CrewAccess {
+  std::vector<std::string> controllers;
+  std::filesystem::path tokens;
+  std::filesystem::path authority;
+  std::filesystem::path show;  ///< as the controllers were given it
+};
+
+Result<CrewAccess> read_crew_access(const std::filesystem::path& out);
 
 }  // namespace corvane::deploy

@@ -4,9 +4,11 @@
 #include <numeric>
 #include <span>
 #include <tuple>
+#include <utility>
 
 #include "deploy/capacity.hpp"
 #include "deploy/tree.hpp"
+#include "deploy/trunk_loads.hpp"
 #include "show/names.hpp"
 
 namespace corvane::deploy {
@@ -16,6 +18,13 @@ using show::Role;
 
 /// With more than so many voters, the show's order spreads them well enough.
 constexpr int kFewVoters = 7;
+
+/// Trunks that are no fuller than this leave room for any edit, and the zones are then left together.
+constexpr double kEasyShare = 0.25;
+
+/// To shorten the streams' paths, a machine may take so much of its even share of the nodes' work.
+constexpr double kMostOfAShare = 1.25;
+constexpr int kMostPasses = 6;
 
 bool is_installed(const show::Node& node) {
   return !node.removed && node.role != Role::network_switch && node.role != Role::wall_socket;
@@ -84,7 +93,29 @@ class Placer {
         room -= costs_[*next];
       }
     }
-    waiting_.clear();
+    filled_ = std::exchange(waiting_, {});
+    work_for_a_core_ = cost / cores;
+  }
+
+  /// Moves the nodes that fill() placed, the busiest first, each to where it strains the trunks least.
+  void shorten_paths(const show::Machines& machines) {
+    TrunkLoads loads(show_, machines, placement_);
+    std::vector<double> work;
+    for (const std::vector<NodeId>& nodes : placement_) work.push_back(cost_of(nodes));
+    std::erase_if(filled_, [&](NodeId node) { return !loads.has_streams(node); });
+    std::ranges::stable_sort(filled_, std::greater(), [&](NodeId node) { return costs_[node]; });
+    for (int pass = 0; pass < kMostPasses && loads.peak() > kEasyShare; ++pass) {
+      for (const NodeId node : filled_) {
+        const show::MachineId from = loads.home_of(node);
+        const show::MachineId to = best_home(node, loads, work);
+        loads.move(node, to);
+        if (to == from) continue;
+        work[from] -= costs_[node];
+        work[to] += costs_[node];
+        std::erase(placement_[from], node);
+        placement_[to].push_back(node);
+      }
+    }
   }
 
   Result<Placement> finish() const {
@@ -103,6 +134,23 @@ class Placer {
  private:
   double cost_of(const std::vector<NodeId>& nodes) const {
     return std::accumulate(nodes.begin(), nodes.end(), 0.0, [&](double sum, NodeId it) { return sum + costs_[it]; });
+  }
+
+  /// It leaves the node anywhere in `loads`.
+  show::MachineId best_home(NodeId node, TrunkLoads& loads, const std::vector<double>& work) const {
+    constexpr double kRounding = 1e-9;
+    show::MachineId best = loads.home_of(node);
+    double least = loads.strain();
+    for (show::MachineId machine = 0; machine < near_; ++machine) {
+      const double room = std::min(kMostOfAShare * work_for_a_core_, 1.0) * machines_[machine].cores - work[machine];
+      if (costs_[node] > room || !machines_[machine].card.empty()) continue;
+      loads.move(node, machine);
+      const double strain = loads.strain();
+      if (strain >= least * (1 - kRounding)) continue;
+      least = strain;
+      best = machine;
+    }
+    return best;
   }
 
   Result<> check_apart(const show::Machine& machine, const std::vector<NodeId>& nodes) const {
@@ -136,6 +184,8 @@ class Placer {
   std::vector<double> costs_;
   Placement placement_;
   std::vector<NodeId> waiting_;
+  std::vector<NodeId> filled_;  ///< which nothing ties to their machines
+  double work_for_a_core_ = 0;
 };
 
 Result<> check_machines(const show::Show& show, const show::Machines& machines) {
@@ -164,6 +214,7 @@ Result<Placement> place(const show::Show& show, const show::Machines& machines, 
     placer.spread_the_vital();
     placer.fill();
   }
+  if (joining_of(machines) == Joining::trunks) placer.shorten_paths(machines);
   Result<Placement> placement = placer.finish();
   if (!placement || joining_of(machines) != Joining::trunks) return placement;
   return check_capacity(show, machines, *placement).map([&] { return std::move(*placement); });

@@ -143,7 +143,12 @@ std::string add_node(const Deployment& deployment, const show::Machine& machine,
 
   const std::string prefix = fmt::format("corvane-{}@", show::word_for(node.role, show::kRoleWords));
   std::string drop_in = kNodeDropIn;
-  if (controls) drop_in += "ExecStart=\nExecStart=corvane %j --config %d/%j.toml --show /etc/corvane/show.toml\n";
+  // Devices agree on what a stream should carry by its place in the file.
+  const bool checks_sound = deployment.has_test_signal && node.role == show::Role::device;
+  if (checks_sound) files[setting("show.toml")] = {deployment.show_file};
+  if (checks_sound) drop_in += "Environment=CORVANE_TEST_SIGNAL=1\n";
+  if (controls || checks_sound)
+    drop_in += "ExecStart=\nExecStart=corvane %j --config %d/%j.toml --show /etc/corvane/show.toml\n";
   if (joining == Joining::trunks) drop_in += kPlugsIn;
   if (!controls && joining == Joining::overlays) drop_in += "NetworkNamespacePath=/run/netns/corvane-%i\n";
   files[unit(prefix + ".service.d/20-node.conf")] = {drop_in};

@@ -22,7 +22,10 @@ struct Deployment {
   KeyPair authority;
   std::vector<std::uint32_t> numbers{};  ///< by NodeId: for its addresses on the machines' switches, kept for life
   std::vector<std::vector<std::string>> options{};  ///< by NodeId: further lines of its --config file
-  std::vector<std::string> changed_switches{};      ///< the machines whose switches differ from the last deployment's
+  /// Devices send the laboratory's test signal in place of their inputs, and compare every sample that they play. Off,
+  /// since that is no show. Turn it on to judge the machines with `corvane check`. See journal/trunks.md.
+  bool has_test_signal = false;
+  std::vector<std::string> changed_switches{};  ///< the machines whose switches differ from the last deployment's
   bool was_joined_otherwise = false;  ///< in the last deployment, so that no machine of that can hear one of this
 
   /// Where the crew reaches each controller.

@@ -55,7 +55,7 @@ class Server(Machine):
         for folder in self.etc, "/run":
             self.must("mount", "-t", "tmpfs", "tmpfs", folder)
 
-    def install(self):
+    def install(self, listens=True):
         """Copies its folder over what it has, and starts everything."""
         own = self.hall.folder / "out" / self.name / "etc" / "corvane"
         self.must("cp", "-aT", own, self.etc)
@@ -73,8 +73,11 @@ class Server(Machine):
         self.services = [self.serve(f"etcd-{self.name}", "unshare", "--pid", "--kill-child", self.etc / "etcd")] if (own / "etcd").exists() else []
         for node in self.nodes:
             enter = ("nsenter", f"--net=/run/netns/{node['namespace']}") if "namespace" in node else ()
-            listen = ("--listen", self.hall.folder / "heard") * node["name"].startswith("amp")
-            self.services.append(self.serve(node["name"], *enter, CORVANE, node["role"], "--config", f"nodes/{node['name']}.toml", *listen))
+            listen = ("--listen", self.hall.folder / "heard") * (listens and node["name"].startswith("amp"))
+            unit = (own.parent / f"systemd/system/corvane-{node['role']}@.service.d/20-node.conf")
+            checks = unit.exists() and "CORVANE_TEST_SIGNAL=1" in unit.read_text()
+            command = (CORVANE, node["role"], "--config", f"nodes/{node['name']}.toml", *listen, *("--show", "show.toml") * checks)
+            self.services.append(self.serve(node["name"], *("CORVANE_TEST_SIGNAL=1",) * checks, *enter, *command))
         return self
 
     def serve(self, name, *command):

@@ -4,6 +4,7 @@ import gzip
 import json
 import os
 import re
+import shutil
 import signal
 import tomllib
 from pathlib import Path
@@ -212,6 +213,46 @@ def test_a_remote_site_behind_nat_plays_at_300_ms_and_returns_from_a_new_address
 @pytest.mark.soak
 def test_a_remote_site_plays_for_ten_minutes(tmp_path):
     play_at_a_remote_site(tmp_path, REALTIME, 600)
+
+
+# ---- A rehearsal
+
+EDITS = '''
+duration = "3s"
+event = [
+  { at = "0s", do = "save-scene", scene = "first" },
+  { at = "0.5s", every = "100ms", until = "2s", do = "edit-routes" },
+  { at = "1s", do = "power-off", role = "grandmaster" },
+  { at = "2.5s", do = "recall-scene", scene = "first" },
+]
+'''
+
+
+@pytest.mark.parametrize("has_a_wrong_sender", [False, True])
+def test_a_deployed_plant_is_rehearsed_with_a_crew_and_every_sample_is_judged(tmp_path, has_a_wrong_sender):
+    write_noise(tmp_path / "music.wav")
+    show = PLANT.replace('"100ms"', '"2s"').replace('{ name = "{a,b,c}", from = "box-{a,b,c}", wav = "music.wav" }',
+                                                    '{ name = "{a,b}", from = "box-{a,b}" }, { name = "c", from = "box-c", wav = "music.wav" }')
+    machines = 'machine = [{ name = "{a,b,c}", host = ["10.9.0.1", "10.9.0.2", "10.9.0.3"], cores = 2 }]'
+    index = deployed(tmp_path, as_file(show, tmp_path / "show.toml"), machines, "--test-signal")
+    if has_a_wrong_sender:
+        (home,) = (machine["name"] for machine in index["machines"] if "box-c" in json.dumps(machine))
+        write_noise(tmp_path / "out" / home / "etc/corvane/music.wav")
+    with open_hall(tmp_path, own_mounts=True) as hall:
+        servers = [server.install() for server in servers_in(hall, index)]
+        await_all(CONTENT, tmp_path, [(at, sender) for at in "abc" for sender in "abc"], 30)
+        await_success(servers[0], "output", "unmute", "amp-a")
+        crew = servers[0].run(CORVANE, "crew", tmp_path / "out", as_file(EDITS, tmp_path / "edits.toml"), "--seed", SEED, "--wait", 280, "--json")
+        assert crew.returncode == 0 and "1 of its events" in crew.stderr, crew.stdout + crew.stderr
+        assert json.loads(crew.stdout)["outcomes"]["acknowledged"] >= 10
+        stop(CONTENT, servers)
+    (tmp_path / "night").mkdir()
+    for evidence in tmp_path.glob("*/*.evidence"):
+        shutil.copytree(evidence, tmp_path / "night" / evidence.parent.name)
+    judged = corvane("check", tmp_path / "night")
+    report = json.loads((tmp_path / "night/report.json").read_text())
+    assert report["packets_compared"] == report["packets_played"] > 0, judged.stdout
+    assert ("differed from the test signal" in judged.stdout, judged.returncode) == (has_a_wrong_sender, int(has_a_wrong_sender)), judged.stdout
 
 
 # ---- Keys, and what `deploy` writes

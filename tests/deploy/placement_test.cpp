@@ -2,10 +2,14 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <set>
 
 #include "deploy/tree.hpp"
+#include "deploy/trunk_loads.hpp"
 #include "show/load.hpp"
+#include "show/names.hpp"
+#include "show/tree.hpp"
 
 namespace corvane::deploy {
 namespace {
@@ -36,8 +40,8 @@ TEST(Tree, EachLegIsAShallowTreeAndNoMachineForwardsForBoth) {
 
 TEST(Placement, StenholtFillsEightMachinesAndNoneHasTwoVotersOrTwoKeepers) {
   const show::Show show = show::load_show(CORVANE_SOURCE_DIR "/shows/stenholt.toml").value();
-  const show::Machines machines = show::parse_machines(R"(machine = [{ name = "m{1..8}", cores = 8 }]
-overlays = true  # since no switch could carry its trunks)").value();
+  const show::Machines machines =
+      show::parse_machines(R"(machine = [{ name = "m{1..8}", cores = 8, bandwidth = "10G" }])").value();
   const Placement placement = place(show, machines).value();
   std::multiset<NodeId> devices;
   for (const std::vector<NodeId>& nodes : placement) {
@@ -57,6 +61,39 @@ grandmaster = [{ name = "gm" }]
 controller = [{ name = "control" }]
 )" + devices)
       .value();
+}
+
+TEST(TrunkLoads, AStreamCrossesEachTrunkOnceOnItsWayAndNoOther) {
+  const show::Show show = show_with(R"(
+device = [{ name = "box", kind = "stage-box" }, { name = "amp-{1..3}", kind = "amplifier" }]
+stream = [{ name = "music", from = "box" }, { name = "idle", from = "box" }]
+route = [{ stream = "music", to = "amp-*" }])");
+  const show::Machines machines = show::parse_machines(R"(machine = [{ name = "m{0..9}", cores = 4 }])").value();
+  const auto id = [&](const char* name) { return show::find_node(show, name).value(); };
+  Placement placement(10);
+  placement[2] = {id("box"), id("amp-1")};
+  placement[9] = {id("amp-2"), id("amp-3")};
+  TrunkLoads loads(show, machines, placement);
+  const double copy = loads.of(9).bits_in / 2;
+  EXPECT_NEAR(copy, 2.9e6, 0.2e6);
+  const auto copies_out = [&] {
+    std::vector<long> copies;
+    for (show::MachineId machine = 0; machine < 10; ++machine)
+      copies.push_back(std::lround(loads.of(machine).bits_out / copy));
+    return copies;
+  };
+  // Red goes by way of 0 and 8, and blue by way of 1.
+  EXPECT_EQ(copies_out(), (std::vector<long>{1, 1, 2, 0, 0, 0, 0, 0, 1, 0}));
+  loads.move(id("box"), 9);
+  EXPECT_EQ(copies_out(), (std::vector<long>{1, 1, 0, 0, 0, 0, 0, 0, 1, 2}));
+  loads.move(id("amp-1"), 9);
+  EXPECT_EQ(copies_out(), std::vector<long>(10));
+}
+
+TEST(Placement, NarrowStenholtTakesUnder60PercentOfTwelveMachinesPaths) {
+  const show::Show show = show::load_show(CORVANE_SOURCE_DIR "/shows/stenholt.toml", {.narrow = true}).value();
+  const show::Machines machines = show::parse_machines(R"(machine = [{ name = "m{1..12}", cores = 8 }])").value();
+  EXPECT_LT(TrunkLoads(show, machines, place(show, machines).value()).peak(), 0.6);
 }
 
 std::string home_of(std::string_view name, const show::Show& show, const show::Machines& machines) {

@@ -1,0 +1,10 @@
+// `corvane crew`: makes a scenario's requests of a deployed plant, through its API.
+#pragma once
+
+#include "cli/command.hpp"
+
+namespace corvane::cli {
+
+Action declare_crew(CLI::App& options);
+
+}  // namespace corvane::cli
