@@ -1,1 +1,59 @@
 # Rehearsing the installed nodes on our switch
+
+## The problem
+
+Every figure at full size described the rig, which no crew installs. `rehearse --native` ran the installed nodes, but on kernel bridges, which cannot carry a festival on one machine and on which no clock locks.
+With memory ports and `corvane switch` in the product, the laboratory needed a launcher, and the hardware that one machine lacks.
+
+Unless a run says *quiet*, it was on a 32-core Xeon virtual machine that was also compiling, at load averages of 50 to 400. Those runs show shares and causes, and not latencies.
+*A third* is Stenholt with one device in three, and all its consoles: 226 processes.
+
+## One launcher for both networks
+
+`NativePlant` runs the hosts. `SwitchedPlant` and `BridgedPlant` add the switches and cables. The collector reads only channels in shared memory, so the bridges' fault thread and tap now write there too.
+`status` and `fault` moved out of the rig's launcher into `PlantRequests`, so all three worlds answer them.
+
+**A host's cable is modelled in its switch, both ways.** The other choice was a transmitter in the host's probe, as in the rig. That would have put laboratory code on the host's send path, and the host would no longer have run what a rack runs.
+The price: the launcher must give a restarted switch its hosts' faults again, and a harm reaches the host's file by way of the switch's channel.
+
+## A crystal for three threads
+
+Control and two lanes read the oscillator, and must agree to the nanosecond, while heat changes it.
+
+| Option | Why not |
+|---|---|
+| A copy for each thread, from one seed | Heat would have to reach all three before any passed its start. A stalled thread misses that |
+| Control extends it, and publishes | After a freeze a lane may run first, and needs seconds that control has not made |
+| A lock on each reading | A lane would wait for a control thread that the host has stopped |
+| **Samples every 67 ms, with straight lines between** | Chosen. A sample never changes. Only making one takes a lock, and control stays a sample ahead |
+
+It stays within 2 ns of the rig's oscillator. Heat acts up to 0.2 s late, against 67 ms in the rig.
+
+## The boot
+
+The club held bad-night at the first try. Stenholt left no evidence for 5 s, and the checker allows 3. Six hundred racks have 600 processors, and here they share about 22.
+
+| Change | By itself |
+|---|---|
+| Give racks the crew's 11 KB file, and not the 560 KB export | A device's boot: about 120 ms of processor time to 54 |
+| Declare only the command that is named | 20 of 177 million instructions, by callgrind's shares |
+| Admit the file once, not twice | 16 million, likewise |
+| Size the log's queues for packets, not for samples, and let them grow. Drop two copies of the show, and write the evidence's header entry by entry | An amplifier with two lanes: 19.1 MiB to 8.8. Not measured apart; the queues were 6.4 of it |
+| Start each child at real-time priority, and make its files beforehand | The last start: 2.6 s to 0.2 on the busy machine |
+| No sync for each key file | 5 s less to prepare |
+
+**Wrong guess: boot at the lowest real-time priority throughout**, as the rig does. Switches then came up after 0.8 to 1.6 s, later than the devices. A node's ordinary threads starved among the booting ones, and switches waited for them, most likely on the folder's and the file system's locks.
+With the files and folders made beforehand, the sockets in memory, and a device ordinary again once it has read its show, the switches are up at 0.35 s. Those three were not measured apart.
+
+**A slow start bred a storm.** Each unconfirmed device got 1,370 pages of the keepers' records a second on each leg, and checked and decoded them all: 8 cores. That starved the threads that write disks, so no table was confirmed, and the pages went on.
+A device now passes over a page that lacks its uid. In the next runs the control threads' peak was 3 to 4 cores.
+
+## Cores
+
+| Change | By itself |
+|---|---|
+| Pin each lane and its control thread to one core | Hosts at 30 ms: 18.8 cores to 16.4, one run each |
+| The same addresses in every process | An amplifier's first lane, in a third at 10 ms: 1.70 and 1.73% of a core to 1.37%. One run, and old builds' runs lay 10% apart |
+| The evidence's writer waits for records, and the log drains by how full it is | An amplifier's other threads: 47 wake-ups a second to 25 |
+
+One run with the same addresses ended within 3 s with most processes gone, at a time when the machine may have been refusing to fork. Its files were not kept, and seven more did not repeat it.

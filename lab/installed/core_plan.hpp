@@ -1,6 +1,7 @@
 // Which cores and which priority each process of a plant of installed nodes gets.
 #pragma once
 
+#include <set>
 #include <span>
 #include <vector>
 
@@ -14,7 +15,7 @@ inline constexpr std::size_t kFewNodes = 100;
 
 inline constexpr os::Priority kLowestRealTime{1};
 
-/// The switches that one process runs: a connected part of one network's tree, with its root first.
+/// The switches that one process runs: parts of one network's tree. The process is named after the first.
 using SwitchGroup = std::vector<NodeId>;
 
 struct CorePlan {
@@ -32,6 +33,7 @@ struct CorePlan {
   std::vector<os::Core> booting;     ///< for hosts
   std::vector<os::Core> background;  ///< for the rest of a host's boot, and its threads that have no deadline
   std::vector<os::Core> launcher;    ///< no device runs there, if the machine has cores to spare
+  std::vector<os::Core> all;         ///< that the plant uses
 };
 
 /// Every process is an ordinary one, and may run anywhere.
@@ -41,5 +43,10 @@ CorePlan share_all_cores(const show::Show& show, std::span<const os::Core> cores
 /// one core. A plant that is too big for `cores` gets no real-time priority, with which it would lock the machine up.
 CorePlan plan_cores(const show::Show& show, std::span<const SwitchGroup> groups, std::span<const os::Core> cores,
                     bool may_run_in_real_time);
+
+/// Joins the groups that `plan` has put on one core, where one process costs less than two. Those that have a switch of
+/// `alone` stay apart.
+std::vector<SwitchGroup> merge_groups(std::span<const SwitchGroup> groups, const std::set<NodeId>& alone,
+                                      const CorePlan& plan);
 
 }  // namespace corvane::installed

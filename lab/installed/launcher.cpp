@@ -6,6 +6,7 @@
 #include "rig/plant_requests.hpp"
 #include "rig/stall_watch.hpp"
 #include "rig/usage.hpp"
+#include "show/latency.hpp"
 
 namespace corvane::installed {
 namespace {
@@ -13,9 +14,15 @@ namespace {
 constexpr Duration kRound = 10ms;
 constexpr Duration kBetweenProgress = 250ms;
 
+/// To wake every core each millisecond takes over one of them. A stall is understated by up to this.
+Duration watch_interval(const show::Show& show) {
+  return std::clamp<Duration>(std::chrono::floor<std::chrono::milliseconds>(show::latencies(show).shortest / 5), 1ms,
+                              4ms);
+}
+
 class Launcher {
  public:
-  Launcher(NativePlant& plant, worlds::Recorder* recorder, std::span<const os::Core> cores)
+  Launcher(NativePlant& plant, worlds::Recorder* recorder)
       : plant_(plant),
         parts_(plant.parts()),
         clock_(plant.clock()),
@@ -24,7 +31,7 @@ class Launcher {
         conductor_(parts_.show, parts_.scenario, parts_.options.seed, plant,
                    recorder ? recorder->conductor() : unrecorded_, parts_.crew.intercom),
         memory_(parts_.show.nodes.size() + 1),
-        stalls_(cores, rig::RigClock(rig::host_now())),
+        stalls_(parts_.cores.all, rig::RigClock(rig::host_now()), watch_interval(parts_.show)),
         requests_({parts_.show, plant, conductor_, board_, [this] { return measure(clock_.now()); },
                    [this](const auto& /*words*/, const show::Event& event) { return inject(event); }}) {}
 
@@ -119,7 +126,7 @@ class Launcher {
 Result<worlds::RunOutcome> play(NativePlant& plant, worlds::Recorder* recorder) {
   const std::vector<os::Core> cores = os::allowed_cores();
   os::keep_to(plant.parts().cores.launcher);
-  Result<worlds::RunOutcome> measured = Launcher(plant, recorder, cores).run();
+  Result<worlds::RunOutcome> measured = Launcher(plant, recorder).run();
   os::keep_to(cores);
   return measured;
 }

@@ -43,7 +43,7 @@ bool is_host(Role role) { return role != Role::network_switch && role != Role::w
 Result<> NativePlant::prepare(std::optional<RunClock> clock) {
   const show::Show& show = parts_.show;
   const worlds::RunOptions& options = parts_.options;
-  if (const Result<> written = write_show_files(); !written) return written;
+  if (Result<> written = write_show_files(); !written) return written;
   // Making them takes a while, which the conductor cannot spare in mid-run.
   if (std::ranges::any_of(parts_.scenario.events, show::mounts_foreign_disk))
     foreign_disks_ = worlds::sim::disks_of_another_show(show, options.seed);
@@ -66,7 +66,7 @@ Result<> NativePlant::prepare(std::optional<RunClock> clock) {
     ids_.push_back(id);
     nodes_.push_back({std::move(*channel)});
     if (needs_process(id)) make_blank_files(id);
-    if (const Result<> keyed = give_keys(id); !keyed) return keyed;
+    if (Result<> keyed = give_keys(id); !keyed) return keyed;
   }
 
   clock_ = clock.value_or(RunClock{native::machine_now() + kTimeToBegin});
@@ -135,11 +135,44 @@ Result<> NativePlant::give_keys(NodeId node) {
   const assembly::Boot boot = boot_of(node);
   const bool has_them = std::exchange(nodes_[node].keyed_as, boot.name) == boot.name;
   if (has_them || !needs_process(node) || !parts_.options.keys.is_secret()) return {};
+  const std::filesystem::path path = file_of(node, "key");
+  if (boot.role == Role::controller && keeps_changed_keys(node)) return {};
+  std::error_code failed;
+  std::filesystem::remove(path, failed);
+  if (boot.role == Role::controller && !parts_.options.key_file.empty()) {
+    // So that it follows `corvane key change`.
+    std::filesystem::create_symlink(parts_.options.key_file, path, failed);
+    return failed ? fail("cannot link {}: {}", path.string(), failed.message()) : Result<>{};
+  }
   // No process reads the file just now, and to sync one for each node would take seconds.
   const std::string text = os::text_of(worlds::keys_given_to(boot, parts_.options.keys));
-  const Descriptor file(open(file_of(node, "key").c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  const Descriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (file && write(file.number(), text.data(), text.size()) == std::ssize(text)) return {};
-  return refused("write " + file_of(node, "key").string());
+  return refused("write " + path.string());
+}
+
+// The boxes on kept disks may have retired all keys but those that an earlier run's events made.
+bool NativePlant::keeps_changed_keys(NodeId controller) {
+  const control::Keyring& given = parts_.options.keys;
+  const Result<control::Keyring> kept = os::read_key_file(file_of(controller, "key"));
+  const bool is_later = kept && kept->plant_id == given.plant_id && kept->box.empty() &&
+                        !std::filesystem::is_symlink(file_of(controller, "key")) &&
+                        kept->newest().number > given.newest().number;
+  nodes_[controller].first_generation = (is_later ? *kept : given).newest().number;
+  return is_later;
+}
+
+// An event never changes the crew's own key file.
+Result<> NativePlant::edit_keys(NodeId controller, const physics::EditKeys& edit) const {
+  if (!parts_.options.keys.is_secret()) return {};
+  const std::filesystem::path path = file_of(controller, "key");
+  const std::filesystem::path draft = file_of(controller, "key.edited");
+  return os::read_key_file(path)
+      .and_then([&](const control::Keyring& keys) {
+        return os::write_key_file(draft, physics::edited(keys, nodes_[controller].first_generation, edit));
+      })
+      .and_then(
+          [&] { return rename(draft.c_str(), path.c_str()) == 0 ? Result<>{} : refused("write " + path.string()); });
 }
 
 // ---- Power
@@ -239,13 +272,15 @@ Result<> NativePlant::start(NodeId id, const std::vector<std::string>& words, st
   // A controller can be reached from beyond this machine, and so keeps its random addresses.
   const bool is_open = program != nullptr || parts_.show.nodes[id].role == Role::controller;
   const auto layout = is_open ? rig::Child::Layout::random : rig::Child::Layout::same;
-  Result<rig::Child> child = rig::Child::start(
-      words, inherited, layout, program,
-      {.output = log.number(), .network = network, .priority = std::min(place.priority, kLowestRealTime)});
+  Result<rig::Child> child =
+      rig::Child::start(words, inherited, layout, program,
+                        {.output = log.number(),
+                         .network = network,
+                         .priority = std::min(parts_.cores.places[id].priority, kLowestRealTime)});
   if (!child) return tl::unexpected(child.error());
   os::keep_to(place.cores, child->id());
   channel(id).header().real_time =
-      place.priority != os::Priority::ordinary && os::set_priority(place.priority, child->id());
+      os::set_priority(place.priority, child->id()) && place.priority != os::Priority::ordinary;
   nodes_[id].child.emplace(std::move(*child));
   if (power_up_of(id).life > 0) return {};
   ++first_processes_;
@@ -270,11 +305,7 @@ void NativePlant::set_frozen(NodeId id, bool frozen) {
 // ---- Orders
 
 void NativePlant::order_host(NodeId id, const physics::Order& order) {
-  const control::Keyring& keys = parts_.options.keys;
-  if (const auto* edit = std::get_if<physics::EditKeys>(&order)) {
-    if (!keys.is_secret()) return;
-    return report(id, os::write_key_file(file_of(id, "key"), physics::edited(keys, keys.newest().number, *edit)));
-  }
+  if (const auto* edit = std::get_if<physics::EditKeys>(&order)) return report(id, edit_keys(id, *edit));
   if (is_modelled_ || std::holds_alternative<platform::Press>(order)) return send(id, id, order);
   report(id, fail("it was given a fault that needs modelled hardware"));
 }

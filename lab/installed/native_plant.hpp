@@ -107,7 +107,8 @@ class NativePlant : public worlds::Plant, public rig::RunningPlant {
     ProbeChannel channel;
     std::optional<rig::Child> child;
     bool has_power = false;
-    std::string keyed_as;  ///< the box whose keys are in the node's key file
+    std::string keyed_as;                      ///< the box whose keys are in the node's key file
+    control::Generation first_generation = 0;  ///< of a controller: the newest of its keys as the run began
     std::optional<TrueTime> ended;
   };
 
@@ -117,6 +118,8 @@ class NativePlant : public worlds::Plant, public rig::RunningPlant {
   Result<> start_host(NodeId node);
   Result<> prepare_disk(NodeId node, const assembly::DiskFate& fate);
   Result<> give_keys(NodeId node);
+  bool keeps_changed_keys(NodeId controller);
+  Result<> edit_keys(NodeId controller, const physics::EditKeys& edit) const;
   void count_switch_time(NodeId node);
   std::filesystem::path log_of(NodeId node) const;
   std::filesystem::path show_file(std::size_t position) const;

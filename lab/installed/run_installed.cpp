@@ -22,10 +22,11 @@ Result<worlds::RunOutcome> run_installed(show::Show show, const std::filesystem:
   const auto recorder = options.out.empty() ? nullptr : worlds::Recorder::open("installed", show, scenario, options);
   if (!recorder) return tl::unexpected(recorder.error());
 
-  const std::vector<SwitchGroup> groups =
-      group_switches(show, crew.rehearsal ? switches_stopped_by(show, scenario, options.seed) : all_switches(show));
+  const std::set<NodeId> alone =
+      crew.rehearsal ? switches_stopped_by(show, scenario, options.seed) : all_switches(show);
+  const std::vector<SwitchGroup> groups = group_switches(show, alone);
   const CorePlan cores = plan_cores(show, groups, os::allowed_cores(), os::may_run_in_real_time());
-  SwitchedPlant plant({show, scenario, options, crew, cores, source}, groups);
+  SwitchedPlant plant({show, scenario, options, crew, cores, source}, merge_groups(groups, alone, cores));
   Result<worlds::RunOutcome> measured = plant.prepare().and_then([&] { return play(plant, recorder->get()); });
   if (!measured || !*recorder) return measured;
   measured->wall = native::machine_now() - began;

@@ -30,6 +30,7 @@ void describe_for_racks(show::Show& show) {
   show.any_address = true;
   show.rehearsal_latency.reset();
   for (show::Node& node : show.nodes) node.own_latency.value = show::own_latency_of(show, node);
+  show.written_latency.reset();
   for (show::Stream& stream : show.streams) {
     if (!stream.wav.empty()) stream.wav = std::filesystem::absolute(stream.wav);
   }

@@ -16,7 +16,7 @@ namespace corvane::rig {
 
 class StallWatch {
  public:
-  StallWatch(std::span<const os::Core> cores, RigClock clock);
+  StallWatch(std::span<const os::Core> cores, RigClock clock, Duration interval = 1ms);
 
   Duration worst() const { return worst_.load(); }
 
@@ -36,6 +36,7 @@ class StallWatch {
 
   void watch(const std::stop_token& stop, os::Core core, RigClock clock);
 
+  Duration interval_;
   Duration withheld_before_ = time_withheld();
   std::atomic<Duration> worst_{};
   std::map<os::Core, Post> posts_;

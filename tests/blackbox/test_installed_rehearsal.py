@@ -8,8 +8,9 @@ from pathlib import Path
 import pytest
 from forgery import SECOND
 from live import PATIENCE_S, process_state, running
-from pace import CONTENT, open_pace, paces
-from product import BAD_NIGHT, CLUB, PLANT_PROMISES, REPOSITORY, as_file, corvane, rehearse
+from pace import CONTENT, at_real_limits, open_pace, paces
+from product import BAD_NIGHT, CLUB, PLANT_PROMISES, as_file, corvane, key_file, rehearse
+from show_edits import write_edit
 from test_listen import RIFF, Speaker, read_wav
 from test_pcap import tshark
 
@@ -159,6 +160,14 @@ def test_a_device_whose_every_stamp_is_bad_gives_up_its_lock_and_takes_it_again(
     assert set(states) != {"locked"} and states[-1] == "locked"
 
 
+def test_an_applied_file_keeps_the_latency_of_the_rehearsal(tmp_path):
+    show = SHOW.replace('latency = "100ms"', 'name = "gig"\nlatency = "4ms"\nrehearsal_latency = "100ms"')
+    as_file(show.replace('to = "array"', 'to = ["array", "wedge"]'), tmp_path / "edited.toml")
+    run = on_the_fake_clock(tmp_path, show, 'duration = "7s"\nevent = [{ at = "3s", do = "apply-show", file = "edited.toml" }]')
+    run.assert_holds("play", "ack")
+    assert records(run, "wedge", "played") and not records(run, "array", "latency")
+
+
 def test_racks_read_the_crews_own_file_with_the_latency_of_the_run(tmp_path):
     show = "# the crew's comment\n" + SHOW.replace(f', wav = "{RIFF}"', "")
     for options, is_own in ((), True), (("--narrow",), False):
@@ -206,6 +215,24 @@ def test_a_route_outlives_the_plant_on_kept_disks_with_the_keys_that_were_made_f
         wait_until_it_plays(plant, "wedge")
 
 
+def test_controllers_follow_the_crews_key_file_and_keep_the_keys_that_an_event_has_changed(tmp_path):
+    keys = key_file(tmp_path)
+    command = "up", as_file(SHOW, tmp_path / "show.toml"), "--disks", tmp_path / "disks", "--key", keys
+    in_use = tmp_path / "disks" / "control.key"
+    with installed_plant(*command) as plant:
+        assert corvane("key", "change", keys).returncode == 0
+        crews = keys.read_text()
+        assert in_use.read_text() == crews
+        plant.fault("change-keys")
+        plant.fault("change-keys")
+        changed = in_use.read_text()
+        assert changed != crews == keys.read_text()
+        assert plant.interrupt()[0] == 0
+    with installed_plant(*command) as plant:
+        wait_until_it_plays(plant, "array")
+        assert in_use.read_text() == changed
+
+
 def test_a_rehearsal_refuses_to_stop_a_switch_that_shares_its_process(tmp_path):
     files = as_file(SHOW, tmp_path / "show.toml"), as_file('duration = "1h"', tmp_path / "night.toml")
     with installed_plant("rehearse", *files, "--out", tmp_path / "out") as plant:
@@ -215,6 +242,23 @@ def test_a_rehearsal_refuses_to_stop_a_switch_that_shares_its_process(tmp_path):
 
 
 @pytest.mark.soak
-@pytest.mark.parametrize("scenario", [BAD_NIGHT, *(REPOSITORY / "scenarios" / f"{it}.toml" for it in ("changeover", "clock-wars"))])
-def test_the_club_keeps_its_promises_on_each_standard_night(tmp_path, scenario):
-    rehearse(tmp_path, CLUB, scenario, "--installed", "--latency-ms", "100").assert_holds("play", "gaps", "time", "align")
+@pytest.mark.parametrize(
+    "scenario",
+    [
+        *(BAD_NIGHT.with_stem(name) for name in ("bad-night", "changeover", "clock-wars")),
+        *(Path(__file__).with_name(name) for name in ("every-event.toml", "every-native-fault.toml")),
+    ],
+    ids=lambda scenario: scenario.stem,
+)
+def test_the_club_keeps_its_promises(tmp_path, scenario):
+    run = rehearse(tmp_path, CLUB, scenario, "--installed", "--latency-ms", "100", prefix=WITH_DEFAULTS)
+    run.assert_holds("play", "gaps", "time", "align")
+
+
+@pytest.mark.soak
+@at_real_limits
+def test_the_club_is_edited_given_a_spare_and_given_new_keys(tmp_path, pace):
+    scenario, _ = write_edit(CLUB, tmp_path, devices=3, streams=5, renames=10)
+    run = rehearse(tmp_path, CLUB, scenario, "--installed", prefix=(*WITH_DEFAULTS, *pace.prefix))
+    run.assert_holds("play", "gaps", "ack", "keep")
+    assert run.report["requests_acknowledged"] == run.report["requests"]

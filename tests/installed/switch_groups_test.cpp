@@ -69,6 +69,24 @@ TEST_F(Stenholt, NoCoreCarriesSwitchesOfBothNetworks) {
   for (const auto& [core, networks] : carried) EXPECT_EQ(networks.size(), 1) << core;
 }
 
+TEST_F(Stenholt, SwitchesOnOneCoreShareAProcessUnlessOneMustBeAlone) {
+  const std::set<NodeId> alone{show::find_node(show_, "core-red").value()};
+  const std::vector<SwitchGroup> groups = group_switches(show_, alone);
+  const std::vector<SwitchGroup> merged = merge_groups(groups, alone, plan_cores(show_, groups, cores(32), true));
+  EXPECT_EQ(merged.size(), 2 * 4 + 1);
+  EXPECT_TRUE(is_alone(merged, "core-red"));
+}
+
+TEST_F(Stenholt, EachDevicesLanesHaveTwoDifferentCores) {
+  const CorePlan plan = plan_cores(show_, groups_for("quiet.toml"), cores(32), true);
+  for (NodeId node = 0; node < show_.nodes.size(); ++node) {
+    if (show_.nodes[node].role != show::Role::device) continue;
+    ASSERT_EQ(plan.places[node].cores.size(), 1);
+    ASSERT_EQ(plan.places[node].standby.size(), 1);
+    EXPECT_NE(plan.places[node].cores, plan.places[node].standby);
+  }
+}
+
 TEST_F(Stenholt, GetsNoRealTimePriorityOnAMachineThatItWouldLockUp) {
   const auto is_ordinary = [](const CorePlan::Place& place) { return place.priority == os::Priority::ordinary; };
   const std::vector<SwitchGroup> groups = groups_for("quiet.toml");
