@@ -4,6 +4,7 @@
 #include <map>
 
 #include "installed/switch_groups.hpp"
+#include "rig/settings.hpp"
 #include "show/census.hpp"
 
 namespace corvane::installed {
@@ -11,6 +12,9 @@ namespace {
 
 constexpr std::size_t kFewestCoresToDivide = 8;
 constexpr std::size_t kCoresForEachOfANetworks = 8;
+
+/// For a small plant. Every core beyond that is one more to wake, and one more that the host can take away.
+constexpr double kMostCoresForEachBusyCore = 4;
 
 /// What the processes cost at 10 ms, in cores. See journal/installed-rehearsal.md.
 constexpr double kCoresOfAnIdleHost = 0.025;
@@ -113,18 +117,25 @@ CorePlan share_all_cores(const show::Show& show, std::span<const os::Core> cores
 
 CorePlan plan_cores(const show::Show& show, std::span<const SwitchGroup> groups, std::span<const os::Core> cores,
                     bool may_run_in_real_time) {
+  const double busy = show::census_of(show).busy_cores();
+  const bool is_real_time = may_run_in_real_time && busy <= static_cast<double>(cores.size());
+  const bool is_big = show.nodes.size() > kFewNodes;
+  const bool is_hurried = is_real_time && !rig::Settings::is_relaxed(show);
+  const bool is_divided = cores.size() >= kFewestCoresToDivide && (is_big || is_hurried);
+  if (is_divided && !is_big) {
+    const auto enough = std::max(kFewestCoresToDivide, static_cast<std::size_t>(busy * kMostCoresForEachBusyCore));
+    cores = cores.last(std::min(cores.size(), enough));
+  }
   CorePlan plan = share_all_cores(show, cores);
   Planner planner(show, plan);
-  // A smaller plant leaves most cores idle, and does best where the scheduler may choose any of them.
-  const bool is_divided = show.nodes.size() > kFewNodes && cores.size() >= kFewestCoresToDivide;
   if (is_divided) planner.divide(groups, cores, cores.size() / kCoresForEachOfANetworks);
-  if (!may_run_in_real_time || show::census_of(show).busy_cores() > static_cast<double>(cores.size())) return plan;
+  if (!is_real_time) return plan;
   for (NodeId node = 0; node < show.nodes.size(); ++node)
     plan.places[node].priority = priority_of(show.nodes[node].role);
   if (!is_divided) return plan;
-  // Ordinary threads cannot hold up a switch, and would starve among the devices that boot.
+  // Neither ordinary threads nor hosts can hold up a switch, so they may have what it leaves of its core.
   plan.background.assign(cores.begin() + std::ssize(plan.launcher), cores.end());
-  planner.pin_hosts(plan.booting);
+  planner.pin_hosts(is_big ? plan.background : plan.booting);
   return plan;
 }
 

@@ -39,8 +39,9 @@ struct CorePlan {
 /// Every process is an ordinary one, and may run anywhere.
 CorePlan share_all_cores(const show::Show& show, std::span<const os::Core> cores);
 
-/// In a big plant the launcher and each network's switches get cores of their own, and in real time each lane keeps to
-/// one core. A plant that is too big for `cores` gets no real-time priority, with which it would lock the machine up.
+/// In a big plant, or at a short latency, the launcher and each network's switches get cores of their own, and in real
+/// time each lane keeps to one core. A plant that is too big for `cores` gets no real-time priority, with which it
+/// would lock the machine up.
 CorePlan plan_cores(const show::Show& show, std::span<const SwitchGroup> groups, std::span<const os::Core> cores,
                     bool may_run_in_real_time);
 
