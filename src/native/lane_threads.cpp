@@ -33,8 +33,7 @@ std::size_t default_lanes(Duration shortest_latency) {
 }
 
 void run_lanes(std::span<const std::unique_ptr<MediaLane>> lanes,
-               const std::function<void(const StopCheck&)>& run_control, bool owns_process, Probe* probe,
-               const StopCheck& stop) {
+               const std::function<void(const StopCheck&)>& run_control, Probe* probe, const StopCheck& stop) {
   std::atomic<bool> has_control_turned = false;
   std::atomic<bool> has_control_ended = false;
   std::jthread control([&, priority = os::real_time_priority()](const std::stop_token& ending) {
@@ -53,7 +52,6 @@ void run_lanes(std::span<const std::unique_ptr<MediaLane>> lanes,
         std::jthread(run_standby, std::ref(*lanes.back()), os::real_time_priority(), cores_of_lane(1, cores), probe);
     os::keep_to(cores_of_lane(0, cores));
   }
-  if (owns_process) os::touch_all_memory(os::Stacks::own);
   os::prefer_short_time_slices();
   os::wake_promptly();
   if (probe != nullptr) probe->place_thread(1);

@@ -18,7 +18,6 @@ std::size_t default_lanes(Duration shortest_latency);
 /// Runs one or two lanes, and `run_control` beside them, until `stop` says so. The calling thread carries the first
 /// lane, since that is the thread that a service gives its priority and its core.
 void run_lanes(std::span<const std::unique_ptr<MediaLane>> lanes,
-               const std::function<void(const StopCheck&)>& run_control, bool owns_process, Probe* probe,
-               const StopCheck& stop);
+               const std::function<void(const StopCheck&)>& run_control, Probe* probe, const StopCheck& stop);
 
 }  // namespace corvane::native

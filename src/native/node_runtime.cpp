@@ -146,11 +146,12 @@ void NodeRuntime::follow_settings(const control::NodeSettings& settings) {
 Result<> NodeRuntime::run(const StopCheck& stop) {
   take_turn();
   if (const std::optional<Error> trouble = network_.take_trouble()) return tl::unexpected(*trouble);
+  // Before control starts, which could otherwise take routes that the first lane was not yet there to play.
+  if (lanes_.empty() || options_.owns_process()) os::touch_all_memory(os::Stacks::own);
   if (lanes_.empty()) {
-    os::touch_all_memory(os::Stacks::own);
     run_control(stop);
   } else {
-    run_lanes(lanes_, std::bind_front(&NodeRuntime::run_control, this), options_.owns_process(), options_.probe, stop);
+    run_lanes(lanes_, std::bind_front(&NodeRuntime::run_control, this), options_.probe, stop);
   }
   return {};
 }
