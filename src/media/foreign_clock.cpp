@@ -60,6 +60,18 @@ void ForeignClock::set_latency(Duration latency) {
   if (!described_) last_in_step_ = {};
 }
 
+std::optional<ForeignClock::Steady> ForeignClock::steady() const {
+  if (!offset_ || is_estimated() || is_being_timed() || is_not_as_described()) return std::nullopt;
+  return Steady{*offset_, (described_ ? std::min(last_in_step_, last_held_) : last_in_step_) + kPatience};
+}
+
+std::optional<SampleTime> ForeignClock::Steady::stamp(const Cadence& cadence, std::uint32_t timestamp,
+                                                      ShowTime arrival) const {
+  const SampleTime first = cadence.nearest_stamp(timestamp - offset, arrival);
+  const bool is_sure = arrival < until && first.n >= 0 && time_of(first) <= arrival + kPlainlyAhead;
+  return is_sure ? std::optional(first) : std::nullopt;
+}
+
 void ForeignClock::rebase(Duration by) {
   last_in_step_ += by;
   last_held_ += by;

@@ -51,6 +51,16 @@ class ForeignClock {
   /// the described offset must also have failed to play them.
   void hear_announced(std::uint32_t offset, bool from_sender);
 
+  /// An offset that no packet which arrives before `until` can change.
+  struct Steady {
+    std::uint32_t offset = 0;
+    ShowTime until;
+
+    /// Of a packet's first sample. Nothing if the packet is not sure to be played so.
+    std::optional<SampleTime> stamp(const Cadence& cadence, std::uint32_t timestamp, ShowTime arrival) const;
+  };
+  std::optional<Steady> steady() const;
+
   /// From now on, arrivals are given in a time that is later by `by`.
   void rebase(Duration by);
 

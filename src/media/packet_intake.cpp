@@ -186,8 +186,7 @@ Verdict PacketIntake::take_foreign(Subscription& subscription, Leg leg, const wi
     subscription.note_arrival(leg, arrived);
     return Verdict::taken;
   }
-  // A foreign sender on show time says nothing of renumbering. One with its own clock is placed by our count.
-  const Duration shift = subscription.stream.dialect->clock_offset ? -clock_.renumbering().total : 0ns;
+  const Duration shift = foreign_shift(subscription.stream, clock_.renumbering());
   const Duration in_use = subscription.merged.shift_in_use(clock_.now()).value_or(shift);
   const ForeignClock& theirs = subscription.repacketiser->clock();
   // The offset may have been estimated for a sender that was on the new time first. The outputs pause, and it is found
@@ -203,6 +202,8 @@ Verdict PacketIntake::take_foreign(Subscription& subscription, Leg leg, const wi
     if (latency_.is_in_doubt(clock_.now() + clock_.renumbering().total)) copy.senders_latency = -1ms;
     offer(subscription, copy, arrived);
   }
+  if (subscription.lanes && subscription.lanes->foreign)
+    subscription.lanes->foreign->follow(*subscription.repacketiser);
   if (!theirs.finding().is_sound()) [[unlikely]]
     note_wrong_clock(subscription.heard, theirs.finding(), arrived);
   if (theirs.is_being_timed()) subscription.sources->note_on_trial(leg, arrived);

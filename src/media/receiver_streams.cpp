@@ -27,7 +27,7 @@ Receiver::Joined& Receiver::subscribe(const Stream& stream) {
       joined_.emplace(stream.id, Joined{std::make_shared<Subscription>(stream, latency_), latency_})->second;
   is_index_stale_ = true;
   if (standby_ != nullptr)
-    joined.subscription->lanes = std::make_unique<Subscription::Lanes>(joined.subscription->packetiser);
+    joined.subscription->lanes = std::make_unique<Subscription::Lanes>(stream, joined.subscription->packetiser);
   actions_.join(stream);
   return joined;
 }

@@ -101,6 +101,42 @@ std::span<const Repacketiser::Whole> Repacketiser::take(Leg leg, Bytes packet, S
   return completed_;
 }
 
+std::optional<Repacketiser::Terms> Repacketiser::terms() const {
+  const std::optional<ForeignClock::Steady> clock = clock_.steady();
+  if (raster_ || !clock || !shift_) return std::nullopt;
+  Terms terms{*clock, *shift_, resume_from_};
+  for (const Leg leg : kLegs) {
+    const FormatProof& proof = proofs_[leg];
+    if (proof.is_proved && proof.last && proof.last_size == proof.proved_size)
+      terms.examples[leg] = {*proof.last, proof.proved_size};
+  }
+  return terms;
+}
+
+std::span<const Repacketiser::Whole> Repacketiser::take_on_terms(const Terms& terms, Leg leg, Bytes packet,
+                                                                 ShowTime arrival) {
+  const wire::RtpPacket rtp = *wire::parse_rtp(packet);
+  const wire::RtpHeader& header = rtp.header;
+  const Bytes payload = rtp.payload;
+  const std::optional<Terms::Example>& example = terms.examples[leg];
+  if (!example || header.ssrc != example->header.ssrc || payload.size() != example->bytes) return {};
+  const auto steps = static_cast<std::int16_t>(header.sequence - example->header.sequence);
+  if (ticks_between(example->header, header) != steps * static_cast<std::int64_t>(payload.size() / their_unit_bytes_))
+    return {};
+  arrival_ = arrival - terms.shift;
+  const std::optional<SampleTime> stamp = terms.clock.stamp(cadence_, header.timestamp, arrival_);
+  if (!stamp) return {};
+  // Pieces that were cut on other terms belong to other packets.
+  if (shift_ != terms.shift || offset_of_terms_ != terms.clock.offset) std::ranges::fill(slots_, Slot{});
+  shift_ = terms.shift;
+  offset_of_terms_ = terms.clock.offset;
+  resume_from_ = terms.resume_from;
+  leg_ = leg;
+  completed_.clear();
+  take_samples(*stamp, payload);
+  return completed_;
+}
+
 // Show time has jumped. A time or a packet number that stayed in the old one could hold the stream back for as long.
 void Repacketiser::change_shift(Duration shift) {
   const Duration jump = shift_.value_or(shift) - shift;

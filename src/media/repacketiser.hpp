@@ -50,6 +50,24 @@ class Repacketiser {
   /// They are in the sender's count, which is behind the receiver's count of `arrival` by `shift`.
   std::span<const Whole> take(Leg leg, Bytes packet, ShowTime arrival, Duration shift);
 
+  /// All that it takes to cut a steady sender's next packets of sound.
+  struct Terms {
+    /// A packet whose format has been proved. The others must be of its size, and on its grid.
+    struct Example {
+      wire::RtpHeader header;
+      std::size_t bytes = 0;
+    };
+
+    ForeignClock::Steady clock;
+    Duration shift{};
+    PacketNumber resume_from = 0;
+    PerLeg<std::optional<Example>> examples{};
+  };
+  std::optional<Terms> terms() const;
+
+  /// The same as take(), for a second repacketiser, which goes by the first one's `terms` and learns nothing itself.
+  std::span<const Whole> take_on_terms(const Terms& terms, Leg leg, Bytes packet, ShowTime arrival);
+
   /// Whether the last packet on `leg` did not follow on from the one before, if both had the route's format, or has
   /// another sample rate or offset.
   bool has_wrong_format(Leg leg) const { return proofs_[leg].is_wrong || clock_.is_not_as_described(); }
@@ -107,6 +125,7 @@ class Repacketiser {
   std::optional<Raster> raster_;
   ForeignClock clock_;
   std::optional<Duration> shift_;  ///< of the last packet
+  std::uint32_t offset_of_terms_ = 0;
   std::size_t their_unit_bytes_ = 0;
   std::size_t our_unit_bytes_ = 0;
   std::size_t slot_bytes_ = 0;

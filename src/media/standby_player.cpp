@@ -39,27 +39,45 @@ void StandbyPlayer::take_plan() {
   agreed_ = posted;
 }
 
+/// The packets of ours that a datagram is, or completes.
+template <class Visit>
+void StandbyPlayer::for_each_packet(Subscription& subscription, Leg leg, const wire::Datagram& datagram,
+                                    LocalTime arrived, const Visit& visit) {
+  Subscription::Lanes& lanes = *subscription.lanes;
+  if (lanes.source[leg].get() != Subscription::Lanes::accepted(datagram)) return;
+  if (!subscription.stream.dialect) {
+    if (const std::optional<Packet> packet = open(subscription, datagram, arrived)) visit(*packet);
+    return;
+  }
+  if (!lanes.foreign) return;
+  const Duration shift = foreign_shift(subscription.stream, clock_.renumbering());
+  const PacketNumber ahead = subscription.packetiser.cadence().packets_in(shift);
+  for (const auto& [sent, content] :
+       lanes.foreign->take(datagrams_, leg, datagram.payload, clock_.show_time_of(arrived), shift)) {
+    if (shift == lanes.shift.get()) visit(Packet{datagram.payload, content, sent, sent + ahead, shift, arrived});
+  }
+}
+
 bool StandbyPlayer::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
+  ++datagrams_;
   bool has_played = false;
   for (bool is_stale = clock_.is_set(); std::exchange(is_stale, false);) {
     plan_.get().index.for_each_taker(leg, datagram, [&](Subscription& subscription) {
-      const std::optional<Packet> packet = open(subscription, leg, datagram, arrived);
-      if (!packet) return;
-      // See PatchHeader::agree().
-      subscription.lanes->reach.raise_to(packet->number);
-      is_stale |= patches_posted_.get() != agreed_;
-      if (!is_stale) has_played |= play(subscription, *packet);
+      for_each_packet(subscription, leg, datagram, arrived, [&](const Packet& packet) {
+        // See PatchHeader::agree().
+        subscription.lanes->reach.raise_to(packet.number);
+        is_stale |= patches_posted_.get() != agreed_;
+        if (!is_stale) has_played |= play(subscription, packet);
+      });
     });
     if (is_stale) take_plan();
   }
   return has_played;
 }
 
-std::optional<StandbyPlayer::Packet> StandbyPlayer::open(const Subscription& subscription, Leg leg,
+std::optional<StandbyPlayer::Packet> StandbyPlayer::open(const Subscription& subscription,
                                                          const wire::Datagram& datagram, LocalTime arrived) const {
   const Subscription::Lanes& lanes = *subscription.lanes;
-  if (subscription.stream.dialect || lanes.source[leg].get() != Subscription::Lanes::accepted(datagram))
-    return std::nullopt;
   const auto opened = subscription.packetiser.open(datagram.payload);
   if (!opened || (opened->ssrc ^ plan_.get().plant_id) != subscription.packetiser.ssrc()) return std::nullopt;
   const Renumbering own = clock_.renumbering();
@@ -104,7 +122,7 @@ bool StandbyPlayer::play(Subscription& subscription, const Packet& packet) {
 
 bool StandbyPlayer::is_genuine(Subscription& subscription, const Packet& packet) const {
   const TagKeys& keys = plan_.get().tag_keys;
-  if (keys.count == 0) return true;
+  if (keys.count == 0 || subscription.stream.dialect) return true;
   TagCheck& tags = subscription.lanes->standbys_tags;
   return tags.passes(keys, packet.bytes, packet.content, packet.arrived) &&
          !tags.is_replayed_at(subscription.packetiser.cadence().stamp(packet.sent));

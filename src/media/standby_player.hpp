@@ -69,8 +69,10 @@ class StandbyPlayer {
     LocalTime arrived;
   };
 
-  std::optional<Packet> open(const Subscription& subscription, Leg leg, const wire::Datagram& datagram,
-                             LocalTime arrived) const;
+  template <class Visit>
+  void for_each_packet(Subscription& subscription, Leg leg, const wire::Datagram& datagram, LocalTime arrived,
+                       const Visit& visit);
+  std::optional<Packet> open(const Subscription& subscription, const wire::Datagram& datagram, LocalTime arrived) const;
   void take_plan();
   bool play(Subscription& subscription, const Packet& packet);
   bool is_genuine(Subscription& subscription, const Packet& packet) const;
@@ -78,6 +80,7 @@ class StandbyPlayer {
   const Shared<std::uint64_t>& patches_posted_;
   Outputs& outputs_;
   std::uint64_t agreed_ = 0;  ///< the patches whose stamps it knows
+  std::uint64_t datagrams_ = 0;
   MediaClock clock_;
   Published<ClockMapping> mapping_;
   Published<StandbyPlan> plan_;

@@ -11,8 +11,14 @@
 #include "media/packetiser.hpp"
 #include "media/repacketiser.hpp"
 #include "media/source_filter.hpp"
+#include "media/standby_repacketiser.hpp"
 
 namespace corvane::media {
+
+/// A foreign sender on show time says nothing of renumbering. One with its own clock is placed by our count.
+inline Duration foreign_shift(const Stream& stream, const Renumbering& own) {
+  return stream.dialect->clock_offset ? -own.total : 0ns;
+}
 
 /// Control makes it and frees it. In between, control reads only `stream` and `heard`, and the rest is the engine's.
 struct Subscription {
@@ -51,7 +57,9 @@ struct Subscription {
 
   /// What two lanes share. The first says here which packets a standby may play.
   struct Lanes {
-    explicit Lanes(const Packetiser& packets) : standbys_tags(packets) {}
+    Lanes(const Stream& joined, const Packetiser& packets) : standbys_tags(packets) {
+      if (joined.dialect && !packets.cadence().is_video()) foreign = std::make_unique<StandbyRepacketiser>(joined);
+    }
 
     /// As `source` holds it, which is zero for none.
     static std::uint64_t accepted(const wire::Datagram& datagram) {
@@ -63,6 +71,7 @@ struct Subscription {
     PerLeg<Shared<std::uint64_t>> source{Shared<std::uint64_t>(), Shared<std::uint64_t>()};
     Shared<Duration> shift{kNoShift};  ///< none while the outputs are out of place, or may be
     TagCheck standbys_tags;
+    std::unique_ptr<StandbyRepacketiser> foreign;  ///< of a foreign stream of sound
   };
 
   std::unique_ptr<Lanes> lanes;                ///< if there is a standby, which also reads `stream` and `packetiser`

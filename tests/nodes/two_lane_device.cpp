@@ -1,12 +1,12 @@
 #include "nodes/two_lane_device.hpp"
 
+#include "wire/rtp.hpp"
+
 namespace corvane::nodes {
 namespace {
 
 constexpr int kFrameBytes = 24;
 constexpr int kPacketSamples = 48;
-
-media::PacketNumber last_whole_packet(LocalTime at) { return at.ns / 1'000'000 - 1; }
 
 LocalTime first_arrival_after(LocalTime time) {
   const LocalTime in_this_millisecond = time - Duration{time.ns} % 1ms + TwoLaneDevice::kTick;
@@ -50,18 +50,44 @@ LocalTime TwoLaneDevice::run_watching_standby() {
   return at + kTick;
 }
 
+Bytes TwoLaneDevice::own_packet(StreamId id, media::PacketNumber packet, MutableBytes buffer) const {
+  const auto blank = media::Packetiser(heard(id)).begin(packet, buffer);
+  for (std::int64_t frame = 0; frame < kPacketSamples; ++frame)
+    store_be(&blank.content[frame * kFrameBytes], static_cast<std::uint16_t>(packet * kPacketSamples + frame));
+  return blank.packet;
+}
+
+Bytes TwoLaneDevice::foreign_packet(StreamId id, media::PacketNumber packet, MutableBytes buffer) const {
+  constexpr int kTheirFrameBytes = 16;
+  const std::int64_t first = packet * *foreign_;
+  const MutableBytes bytes = buffer.first(wire::kRtpHeaderSize + *foreign_ * kTheirFrameBytes);
+  const MutableBytes content = wire::write_rtp({.payload_type = media::kAudioPayloadType,
+                                                .sequence = static_cast<std::uint16_t>(packet),
+                                                .timestamp = static_cast<std::uint32_t>(first + kOffset),
+                                                .ssrc = id},
+                                               bytes);
+  for (std::int64_t frame = 0; frame < *foreign_; ++frame)
+    store_be(&content[frame * kTheirFrameBytes], static_cast<std::uint16_t>(first + frame));
+  return bytes;
+}
+
+// A packet comes in the tick after its end.
 void TwoLaneDevice::deliver(platform::MediaTask& task, LocalTime at) const {
-  if (Duration{at.ns} % 1ms != kTick) return;
+  const auto whole_packets = [this](LocalTime time) {
+    return media::sample_at(ShowTime{time.ns}).n / foreign_.value_or(kPacketSamples);
+  };
+  // Packets that straddle ours complete them up to 0.7 ms later, which leaves so much less of the latency for a leg.
+  const auto lag = kPacketSamples % foreign_.value_or(kPacketSamples) == 0 ? 1000us : 600us;
   for (StreamId id = 0; id < kStreams; ++id) {
     for (const Leg leg : kLegs) {
       const media::Stream stream = eight_channels(id);
-      const media::PacketNumber packet = last_whole_packet(at) - (leg == Leg::blue ? id : 0);
+      const LocalTime sent = at - kTick - (leg == Leg::blue ? id * lag : 0us);
+      const media::PacketNumber packet = whole_packets(sent) - 1;
+      if (packet < whole_packets(sent - kTick)) continue;
       if (Random(seed_).fork(packet * kStreams + id).below(8) == port_of(leg)) continue;
       std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer{};
-      const auto blank = media::Packetiser(stream).begin(packet, buffer);
-      for (std::int64_t frame = 0; frame < kPacketSamples; ++frame)
-        store_be(&blank.content[frame * kFrameBytes], static_cast<std::uint16_t>(packet * kPacketSamples + frame));
-      task.on_datagram(leg, {{stream.flows[leg].source}, stream.flows[leg].group, 0, blank.packet}, at);
+      const Bytes bytes = foreign_ ? foreign_packet(id, packet, buffer) : own_packet(id, packet, buffer);
+      task.on_datagram(leg, {{stream.flows[leg].source}, stream.flows[leg].group, 0, bytes}, at);
     }
   }
 }

@@ -21,9 +21,9 @@ class TwoLaneDevice final : media::ReceiverActions {
   static constexpr int kOutputs = 4;
   static constexpr StreamId kStreams = 3;
 
-  /// With a `dialect`, it takes the streams that it plays for foreign ones.
-  explicit TwoLaneDevice(std::uint64_t seed, std::optional<media::Dialect> dialect = {})
-      : seed_(seed), dialect_(dialect), tasks_{&engine_, &engine_.add_standby(lanes_[1])} {
+  /// With `foreign` samples in each packet, the streams that it plays are another maker's, in 16 bits.
+  explicit TwoLaneDevice(std::uint64_t seed, std::optional<int> foreign = {})
+      : seed_(seed), foreign_(foreign), tasks_{&engine_, &engine_.add_standby(lanes_[1])} {
     engine_.set_senders({{media::Sender(eight_channels(9), kLatency)}});
     const std::array<media::Route, kStreams> all{{{heard(0)}, {heard(1)}, {heard(2)}}};
     engine_.receiver().prepare(all);
@@ -82,6 +82,8 @@ class TwoLaneDevice final : media::ReceiverActions {
   Verdict judge() const;
 
  private:
+  static constexpr std::uint32_t kOffset = 0xfedc'ba98;  ///< of a foreign sender's timestamps
+
   struct Sound {
     StreamId stream = 0;
     std::uint16_t stamp = 0;  ///< the low bits, which are the content
@@ -105,7 +107,7 @@ class TwoLaneDevice final : media::ReceiverActions {
 
   media::Stream heard(StreamId id) const {
     media::Stream stream = eight_channels(id);
-    stream.dialect = dialect_;
+    if (foreign_) stream.dialect = {.payload_type = media::kAudioPayloadType, .bits = 16, .clock_offset = kOffset};
     return stream;
   }
   LocalTime run_sleeping_lane();
@@ -113,6 +115,8 @@ class TwoLaneDevice final : media::ReceiverActions {
   LocalTime take_turn(std::size_t lane, LocalTime at);
   void wake_player() override { lanes_[0].is_woken = lanes_[1].is_woken = true; }
   void deliver(platform::MediaTask& task, LocalTime at) const;
+  Bytes own_packet(StreamId id, media::PacketNumber packet, MutableBytes buffer) const;
+  Bytes foreign_packet(StreamId id, media::PacketNumber packet, MutableBytes buffer) const;
   bool play(const media::Block& block);
   bool is_reported(int output, StreamId stream, media::SampleTime stamp) const;
   void judge_output(int output, Verdict& verdict) const;
@@ -120,7 +124,7 @@ class TwoLaneDevice final : media::ReceiverActions {
   void leave(const media::Stream& /*stream*/) override {}
 
   std::uint64_t seed_;
-  std::optional<media::Dialect> dialect_;
+  std::optional<int> foreign_;
   std::atomic<int> ticks_ = 0;
   std::array<Lane, 2> lanes_{Lane(*this), Lane(*this)};
   MediaEngine engine_{kLatency, lanes_[0], *this, media::Threads::two};

@@ -13,15 +13,14 @@ namespace {
 struct Night {
   bool stalls_one_at_a_time = false;
   bool with_delays = false;
-  Duration lead{};       ///< of each patch
-  Duration calm = 10ms;  ///< before the first stall
+  Duration lead{};  ///< of each patch
 };
 
 /// 400 ms of patches and stalls of up to 50 ms, and then time to report.
 void run(TwoLaneDevice& device, std::uint64_t seed, const Night& night) {
   constexpr std::size_t kControl = 2;
   Random random(seed);
-  LocalTime calm_until = kNoon + night.calm;
+  LocalTime calm_until = kNoon + 10ms;
   const auto is_over = [&] { return device.now() > kNoon + 400ms; };
   SeededScheduler scheduler(seed, [&](std::size_t loop) {
     const bool is_spared = is_over() || device.now() < calm_until || (night.stalls_one_at_a_time && loop == kControl);
@@ -64,18 +63,23 @@ TEST(SeededLanes, LoseNothingAndKeepEveryCueWhenTheStandbyWorksOnlyForAnOverdueF
   expect_no_loss_while_either_stalls(true);
 }
 
-int foreign_samples_lost(Duration calm) {
-  TwoLaneDevice device(1, media::Dialect{.payload_type = media::kAudioPayloadType, .clock_offset = 0});
-  run(device, 1, {.stalls_one_at_a_time = true, .lead = 2ms, .calm = calm});
-  const TwoLaneDevice::Verdict verdict = device.judge();
-  EXPECT_EQ(verdict.fault, "");
-  return verdict.silent;
+TEST(SeededLanes, LoseNothingOfAForeignStreamWhileEitherOneStalls) {
+  for (std::uint64_t seed = 0; seed < seeds() / 2; ++seed) {
+    SCOPED_TRACE(seed);
+    TwoLaneDevice device(seed, std::array{48, 12, 35}[seed % 3]);
+    run(device, seed, {.stalls_one_at_a_time = true, .lead = 2ms});
+    const TwoLaneDevice::Verdict verdict = device.judge();
+    ASSERT_EQ(verdict.fault, "");
+    ASSERT_EQ(verdict.silent, 0);
+  }
 }
 
-TEST(SeededLanes, LoseNothingOfAForeignStreamWhileNeitherStalls) { EXPECT_EQ(foreign_samples_lost(1s), 0); }
-
-TEST(SeededLanes, DISABLED_LoseNothingOfAForeignStreamWhileEitherOneStalls) {
-  EXPECT_EQ(foreign_samples_lost(10ms), 0);
+TEST(SeededLanes, PlayNothingWrongOfAForeignStreamWhileBothAndControlStall) {
+  for (std::uint64_t seed = 0; seed < seeds() / 2; ++seed) {
+    TwoLaneDevice device(seed, std::array{48, 12, 35}[seed % 3]);
+    run(device, seed, {.with_delays = seed % 2 == 0, .lead = -2ms});
+    ASSERT_EQ(device.judge().fault, "") << "seed " << seed;
+  }
 }
 
 TEST(SeededLanes, PlayNothingWrongAndCountEveryGapWhileBothAndControlStall) {
@@ -200,9 +204,7 @@ TEST(AStandby, LeavesWhatItSkipsToBeFilledInForARecorder) {
 }
 
 // For ThreadSanitizer. The host decides the stalls, and any that it chooses must give a right answer.
-void expect_no_fault_on_threads(bool shares_ring) {
-  TwoLaneDevice device(1);
-  if (shares_ring) device.share_one_ring();
+void run_on_threads(TwoLaneDevice& device) {
   for (; device.now() < kNoon + 10ms; device.tick()) {
     device.run_control(std::nullopt, true);
     device.run_lane(0);
@@ -223,12 +225,22 @@ void expect_no_fault_on_threads(bool shares_ring) {
     device.run_control(device.now() < kNoon + 600ms ? std::optional(1ms) : std::nullopt, true);
     device.run_lane(0);
   }
-  EXPECT_EQ(device.judge().fault, "");
 }
 
-TEST(LanesOnThreads, PlayNothingWrongAndCountEveryGap) { expect_no_fault_on_threads(false); }
+TEST(LanesOnThreads, PlayNothingWrongAndCountEveryGap) {
+  for (const std::optional<int> foreign : {std::optional<int>(), std::optional(35)}) {
+    TwoLaneDevice device(1, foreign);
+    run_on_threads(device);
+    EXPECT_EQ(device.judge().fault, "");
+  }
+}
 
-TEST(LanesOnThreads, PlayNothingWrongAndCountEveryGapOfOneRing) { expect_no_fault_on_threads(true); }
+TEST(LanesOnThreads, PlayNothingWrongAndCountEveryGapOfOneRing) {
+  TwoLaneDevice device(1);
+  device.share_one_ring();
+  run_on_threads(device);
+  EXPECT_EQ(device.judge().fault, "");
+}
 
 }  // namespace
 }  // namespace corvane::nodes
