@@ -2,15 +2,12 @@
 
 #include <algorithm>
 #include <cmath>
-#include <cstring>
 #include <numbers>
+
+#include "base/assert.hpp"
 
 namespace corvane::native {
 namespace {
-
-/// One register of SSE or NEON.
-using Floats = float __attribute__((vector_size(16)));
-constexpr std::size_t kWidth = sizeof(Floats) / sizeof(float);
 
 /// Rows of the table for one input sample. Cubic interpolation between the rows errs by -140 dB.
 constexpr std::size_t kPhases = 64;
@@ -20,17 +17,14 @@ constexpr double kKaiserBeta = 12.4;
 /// Places are rounded to this part of a sample, so that a rounding error cannot hide a whole number.
 constexpr double kGrain = 1.0 / (1 << 24);
 
-Floats load(const float* from) {
-  Floats four;
-  std::memcpy(&four, from, sizeof four);
-  return four;
-}
+/// Before the history in the window. An output's lane of a vector may begin so much before its first tap.
+constexpr std::size_t kLeadingZeros = kMostLanes;
 
 /// The filter falls between the top of the audible band and its mirror image, so that no alias is audible. With this
 /// window that takes eight cycles of the difference.
 std::size_t taps_for(double from_rate, double lower_rate) {
   const double audible = 20'000 * std::min(1.0, lower_rate / 44'100);
-  return 2 * kWidth * static_cast<std::size_t>(std::ceil(from_rate / (lower_rate - 2 * audible)));
+  return 8 * static_cast<std::size_t>(std::ceil(from_rate / (lower_rate - 2 * audible)));
 }
 
 /// Lagrange's, for a place that is `x` after the second of four points.
@@ -39,24 +33,16 @@ std::array<float, 4> cubic_weights(float x) {
           (x + 1) * x * (x - 1) / 6};
 }
 
-float dot(const float* left, const float* right, std::size_t count) {
-  Floats even{};
-  Floats odd{};
-  for (std::size_t at = 0; at < count; at += 2 * kWidth) {
-    even += load(left + at) * load(right + at);
-    odd += load(left + at + kWidth) * load(right + at + kWidth);
-  }
-  even += odd;
-  return (even[0] + even[2]) + (even[1] + even[3]);
-}
-
 }  // namespace
 
 Resampler::Resampler(double from_rate, double to_rate)
     : has_equal_rates_(from_rate == to_rate),
       taps_(taps_for(from_rate, std::min(from_rate, to_rate))),
-      coefficients_(kMostOut * taps_),
-      window_(taps_ + kMostIn) {
+      row_(taps_ + kMostLanes) {
+  // Neighbouring outputs share the rows of a vector, though their taps are up to this much more than one sample apart.
+  const auto most_spread = kMostLanes * static_cast<std::size_t>(std::ceil(from_rate / to_rate) + 1);
+  filter_.coefficients.resize(taps_ + most_spread);
+  window_.resize(kLeadingZeros + taps_ + kMostIn + kMostLanes + filter_.coefficients.size());
   const double cutoff = std::min(1.0, to_rate / from_rate);
   const auto half = static_cast<double>(lookahead());
   const double peak = std::cyl_bessel_i(0, kKaiserBeta);
@@ -70,6 +56,7 @@ Resampler::Resampler(double from_rate, double to_rate)
       table_.push_back(static_cast<float>(cutoff * sinc * std::cyl_bessel_i(0, kKaiserBeta * height) / peak));
     }
   }
+  table_.resize(table_.size() + kMostLanes);
 }
 
 Resampler::Pass Resampler::plan(double step, std::size_t available, std::size_t wanted) {
@@ -86,41 +73,59 @@ Resampler::Pass Resampler::plan(double step, std::size_t available, std::size_t 
     const auto needed = static_cast<std::size_t>(std::max<std::ptrdiff_t>(before + 1 + ahead, 0));
     pass_.read = std::min(needed, available);
     if (needed > available) break;
-    starts_[pass_.written] = taps_ + before + (is_copy_ ? 0 : 1 + ahead - taps_in_use());
-    if (!is_copy_) set_coefficients(pass_.written, place - static_cast<double>(before));
+    places_[pass_.written] = {kLeadingZeros + taps_ + before, place - static_cast<double>(before)};
   }
   position_ -= static_cast<double>(pass_.read);
+  if (!is_copy_) prepare_filter();
   return pass_;
 }
 
-std::size_t Resampler::taps_in_use() const { return is_short_ ? 2 * kWidth : taps_; }
-
-void Resampler::set_coefficients(std::size_t output, double fraction) {
-  if (is_short_) {
-    std::ranges::copy(cubic_weights(static_cast<float>(fraction)),
-                      std::fill_n(&coefficients_[output * taps_], kWidth, 0.0F));
-    return;
+void Resampler::prepare_filter() {
+  const std::size_t taps = 2 * lookahead();
+  // Of the lane that an output is in, if that output's taps began with the first row.
+  const auto start_for = [&](std::size_t output) {
+    return places_[output].before + 1 - lookahead() - output % kMostLanes;
+  };
+  filter_.outputs = pass_.written;
+  filter_.rows = taps;
+  filter_.starts = {};
+  for (std::size_t output = 0; output < pass_.written; ++output) {
+    std::size_t& start = filter_.starts[output / kMostLanes];
+    start = output % kMostLanes == 0 ? start_for(output) : std::min(start, start_for(output));
   }
-  const auto row = static_cast<std::size_t>(fraction * kPhases);
-  const std::array weights = cubic_weights(static_cast<float>(fraction * kPhases - static_cast<double>(row)));
-  for (std::size_t tap = 0; tap < taps_; tap += kWidth) {
-    Floats sum{};
-    for (std::size_t each = 0; each < weights.size(); ++each)
-      sum += weights[each] * load(&table_[(row + each) * taps_ + tap]);
-    std::memcpy(&coefficients_[output * taps_ + tap], &sum, sizeof sum);
+  const auto first_row = [&](std::size_t output) { return start_for(output) - filter_.starts[output / kMostLanes]; };
+  for (std::size_t output = 0; output < pass_.written; ++output)
+    filter_.rows = std::max(filter_.rows, first_row(output) + taps);
+  CORVANE_ASSERT(filter_.rows <= filter_.coefficients.size());
+  if (filter_.rows > taps) std::fill_n(filter_.coefficients.begin(), filter_.rows, Filter::Row{});
+  for (std::size_t output = 0; output < pass_.written; ++output) {
+    const double fraction = places_[output].fraction;
+    if (is_short_) {
+      std::ranges::copy(cubic_weights(static_cast<float>(fraction)), row_.begin());
+    } else {
+      const auto phase = static_cast<std::size_t>(fraction * kPhases);
+      const auto between = static_cast<float>(fraction * kPhases - static_cast<double>(phase));
+      blend_rows(&table_[phase * taps_], taps_, cubic_weights(between), row_.data());
+    }
+    Filter::Row* const rows = &filter_.coefficients[first_row(output)];
+    for (std::size_t tap = 0; tap < taps; ++tap) rows[tap].by_output[output] = row_[tap];
   }
 }
 
 void Resampler::run(History& history, const float* in, float* out) {
-  const auto end = std::copy_n(in, pass_.read, std::ranges::copy(history, window_.begin()).out);
+  const auto begin = window_.begin() + kLeadingZeros;
+  const auto end = std::copy_n(in, pass_.read, std::ranges::copy(history, begin).out);
   std::copy(end - std::ssize(history), end, history.begin());
   if (is_copy_) {
-    for (std::size_t output = 0; output < pass_.written; ++output) out[output] = window_[starts_[output]];
-  } else if (std::all_of(window_.begin(), end, [](float sample) { return sample == 0; })) {
+    std::copy_n(&window_[places_[0].before], pass_.written, out);
+  } else if (std::all_of(begin, end, [](float sample) { return sample == 0; })) {
     std::fill_n(out, pass_.written, 0.0F);
   } else {
-    for (std::size_t output = 0; output < pass_.written; ++output)
-      out[output] = dot(&window_[starts_[output]], &coefficients_[output * taps_], taps_in_use());
+    // Another channel may have left a NaN here, which a coefficient of zero would not remove.
+    std::fill_n(end, filter_.rows - 2 * lookahead(), 0.0F);
+    std::array<float, kMostOut> filtered;
+    filter_.run(window_.data(), filtered.data());
+    std::copy_n(filtered.begin(), pass_.written, out);
   }
 }
 

@@ -5,6 +5,8 @@
 #include <span>
 #include <vector>
 
+#include "native/sample_kernels.hpp"
+
 namespace corvane::native {
 
 /// A polyphase windowed sinc, whose errors are 120 dB down to 20 kHz. The coefficients of a pass are worked out once,
@@ -12,8 +14,8 @@ namespace corvane::native {
 /// and new_history() are safe in real time.
 class Resampler {
  public:
-  static constexpr std::size_t kMostIn = 256;  ///< samples that one pass reads
-  static constexpr std::size_t kMostOut = 64;  ///< and writes
+  static constexpr std::size_t kMostIn = 256;                    ///< samples that one pass reads
+  static constexpr std::size_t kMostOut = Filter::kMostOutputs;  ///< and writes
 
   /// One channel's last samples.
   using History = std::vector<float>;
@@ -46,17 +48,22 @@ class Resampler {
   void run(History& history, const float* in, float* out);
 
  private:
-  std::size_t taps_in_use() const;
-  void set_coefficients(std::size_t output, double fraction);
+  /// Where an output is, among the samples of the window.
+  struct Place {
+    std::size_t before = 0;
+    double fraction = 0;
+  };
+
+  void prepare_filter();
 
   bool has_equal_rates_ = false;
   bool is_short_ = false;
   std::size_t taps_ = 0;
-  std::vector<float> table_;         ///< a row of taps for each phase
-  std::vector<float> coefficients_;  ///< a row for each output of this pass
-  std::vector<float> window_;        ///< one channel's history, and then its input
-  std::array<std::size_t, kMostOut>
-      starts_{};  ///< of each output's taps in the window, or of the sample that it copies
+  std::vector<float> table_;   ///< a row of taps for each phase
+  std::vector<float> row_;     ///< the taps of one output
+  std::vector<float> window_;  ///< zeros, one channel's history, and then its input
+  std::array<Place, kMostOut> places_{};
+  Filter filter_;
   Pass pass_;
   bool is_copy_ = false;
   double position_ = 0;

@@ -6,6 +6,8 @@
 #include <cmath>
 #include <numbers>
 
+#include "media/each_processor.hpp"
+
 namespace corvane::native {
 namespace {
 
@@ -34,10 +36,26 @@ double error_db(double from_rate, double to_rate, double pitch, double gain = 1)
 }
 
 TEST(AResampledTone, IsRightTo118DecibelsUpTo20KilohertzEitherWayAtEveryUsualRate) {
-  for (const double rate : {44'100, 48'000, 96'000, 192'000}) {
-    for (int pitch = 19'997; pitch > 0; pitch -= 1000) {
-      EXPECT_LT(error_db(rate, 48'000, pitch), -118) << pitch << " Hz from " << rate;
-      EXPECT_LT(error_db(48'000, rate, pitch), -118) << pitch << " Hz to " << rate;
+  for_each_processor([] {
+    for (const double rate : {44'100, 48'000, 96'000, 192'000}) {
+      for (int pitch = 19'997; pitch > 0; pitch -= 1000) {
+        EXPECT_LT(error_db(rate, 48'000, pitch), -118) << pitch << " Hz from " << rate;
+        EXPECT_LT(error_db(48'000, rate, pitch), -118) << pitch << " Hz to " << rate;
+      }
+    }
+  });
+}
+
+TEST(AChannelThatIsNotANumber, LeavesTheNextChannelAlone) {
+  Resampler resampler(44'100, 48'000);
+  std::array histories{resampler.new_history(), resampler.new_history()};
+  const std::array in{std::vector<float>(64, NAN), std::vector<float>(64, 0.5)};
+  for (std::size_t passes = 0; passes < 200; ++passes) {
+    const Resampler::Pass pass = resampler.plan(44.1 / 48, 1 + passes * 7 % 64, 64);
+    std::array<float, 64> out{};
+    for (const std::size_t channel : {1, 0}) {
+      resampler.run(histories[channel], in[channel].data(), out.data());
+      for (std::size_t n = 0; channel == 1 && n < pass.written; ++n) ASSERT_FALSE(std::isnan(out[n]));
     }
   }
 }

@@ -1,0 +1,101 @@
+// Highway compiles this file once for each kind of processor.
+#include "native/sample_kernels.hpp"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "native/sample_kernels.cpp"
+#include "base/vector_targets.hpp"
+// Next, as it includes this file again.
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace corvane::native::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+constexpr hn::CappedTag<float, kMostLanes> kFloats;
+constexpr hn::CappedTag<std::uint32_t, kMostLanes> kWords;
+constexpr hn::CappedTag<std::int32_t, kMostLanes> kIntegers;
+constexpr float kFullScale = 1 << 23;
+
+// Each lane is an output, so no sum runs across a vector. Four vectors at a time hide the latency of the additions.
+void filter_vectors(const float* window, const Filter& filter, float* out) {
+  const std::size_t lanes = hn::Lanes(kFloats);
+  for (std::size_t first = 0; first < filter.outputs; first += 4 * lanes) {
+    const auto start = [&](std::size_t output) {
+      return window + filter.starts[output / kMostLanes] + output % kMostLanes;
+    };
+    const float* const in0 = start(first);
+    const float* const in1 = start(first + lanes);
+    const float* const in2 = start(first + 2 * lanes);
+    const float* const in3 = start(first + 3 * lanes);
+    auto sum0 = hn::Zero(kFloats);
+    auto sum1 = sum0;
+    auto sum2 = sum0;
+    auto sum3 = sum0;
+    for (std::size_t row = 0; row < filter.rows; ++row) {
+      const float* const by = &filter.coefficients[row].by_output[first];
+      sum0 = hn::MulAdd(hn::LoadU(kFloats, in0 + row), hn::Load(kFloats, by), sum0);
+      sum1 = hn::MulAdd(hn::LoadU(kFloats, in1 + row), hn::Load(kFloats, by + lanes), sum1);
+      sum2 = hn::MulAdd(hn::LoadU(kFloats, in2 + row), hn::Load(kFloats, by + 2 * lanes), sum2);
+      sum3 = hn::MulAdd(hn::LoadU(kFloats, in3 + row), hn::Load(kFloats, by + 3 * lanes), sum3);
+    }
+    hn::StoreU(sum0, kFloats, out + first);
+    hn::StoreU(sum1, kFloats, out + first + lanes);
+    hn::StoreU(sum2, kFloats, out + first + 2 * lanes);
+    hn::StoreU(sum3, kFloats, out + first + 3 * lanes);
+  }
+}
+
+void blend_vectors(const float* rows, std::size_t width, const std::array<float, 4>& weights, float* row) {
+  for (std::size_t at = 0; at < width; at += hn::Lanes(kFloats)) {
+    auto sum = hn::Zero(kFloats);
+    for (std::size_t each = 0; each < weights.size(); ++each)
+      sum = hn::MulAdd(hn::Set(kFloats, weights[each]), hn::LoadU(kFloats, rows + each * width + at), sum);
+    hn::StoreU(sum, kFloats, row + at);
+  }
+}
+
+void vectors_to_levels(const float* samples, std::uint32_t* levels, std::size_t count) {
+  for (std::size_t at = 0; at < count; at += hn::Lanes(kFloats)) {
+    const auto scaled = hn::Mul(hn::LoadU(kFloats, samples + at), hn::Set(kFloats, kFullScale));
+    const auto clipped = hn::Clamp(hn::IfThenZeroElse(hn::IsNaN(scaled), scaled), hn::Set(kFloats, -kFullScale),
+                                   hn::Set(kFloats, kFullScale - 1));
+    hn::StoreU(hn::BitCast(kWords, hn::NearestInt(clipped)), kWords, levels + at);
+  }
+}
+
+void vectors_to_samples(const std::int32_t* levels, float* samples, std::size_t count) {
+  for (std::size_t at = 0; at < count; at += hn::Lanes(kFloats)) {
+    const auto whole = hn::ConvertTo(kFloats, hn::LoadU(kIntegers, levels + at));
+    hn::StoreU(hn::Mul(whole, hn::Set(kFloats, 1 / kFullScale)), kFloats, samples + at);
+  }
+}
+
+}  // namespace corvane::native::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace corvane::native {
+
+HWY_EXPORT(filter_vectors);
+HWY_EXPORT(blend_vectors);
+HWY_EXPORT(vectors_to_levels);
+HWY_EXPORT(vectors_to_samples);
+
+void Filter::run(const float* window, float* out) const { HWY_DYNAMIC_DISPATCH(filter_vectors)(window, *this, out); }
+
+void blend_rows(const float* rows, std::size_t width, const std::array<float, 4>& weights, float* row) {
+  HWY_DYNAMIC_DISPATCH(blend_vectors)(rows, width, weights, row);
+}
+
+void to_levels(const float* samples, std::uint32_t* levels, std::size_t count) {
+  HWY_DYNAMIC_DISPATCH(vectors_to_levels)(samples, levels, count);
+}
+
+void to_samples(const std::int32_t* levels, float* samples, std::size_t count) {
+  HWY_DYNAMIC_DISPATCH(vectors_to_samples)(levels, samples, count);
+}
+
+}  // namespace corvane::native
+#endif

@@ -1,0 +1,40 @@
+// The loops that a sound card runs over every sample, in the widest vectors that the processor has.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+namespace corvane::native {
+
+/// No vector holds more samples. Each function may read and write up to the next multiple of this, and is safe in real
+/// time.
+inline constexpr std::size_t kMostLanes = 16;
+
+/// Makes each output from neighbouring samples, with coefficients of its own.
+struct Filter {
+  static constexpr std::size_t kMostOutputs = 64;
+
+  struct alignas(64) Row {
+    std::array<float, kMostOutputs> by_output{};
+  };
+
+  /// Output n is the sum of coefficients[row].by_output[n] * window[starts[n / kMostLanes] + n % kMostLanes + row].
+  /// It may work out all kMostOutputs.
+  void run(const float* window, float* out) const;
+
+  std::vector<Row> coefficients;
+  std::size_t rows = 0;  ///< of those, that are in use
+  std::size_t outputs = 0;
+  std::array<std::size_t, kMostOutputs / kMostLanes> starts{};
+};
+
+/// Makes `row` the weighted sum of four `rows`, which follow each other and are each `width` long.
+void blend_rows(const float* rows, std::size_t width, const std::array<float, 4>& weights, float* row);
+
+/// From a full scale of 1 to 24 bits. What is beyond them is clipped, and NaN is silence.
+void to_levels(const float* samples, std::uint32_t* levels, std::size_t count);
+void to_samples(const std::int32_t* levels, float* samples, std::size_t count);
+
+}  // namespace corvane::native
