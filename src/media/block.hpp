@@ -9,6 +9,7 @@ namespace corvane::media {
 
 class Claims;
 class Meter;
+struct RouteGroup;
 
 /// How a block lies apart from its stamp. All zero, unless its sender or its receiver has been renumbered.
 struct Displacement {
@@ -40,6 +41,10 @@ struct Block {
   /// lane has said so first, the converter records nothing.
   Claims* claims = nullptr;
   Precedence precedence = Precedence::only;
+
+  /// With a group, the block is for all its members, and `route` is only its first. A converter that cannot play it on
+  /// every one claims and records nothing, and is then given each route's own block.
+  const RouteGroup* group = nullptr;
 
   ShowTime fire_time() const { return time_of(fire) + displacement.lag; }
 

@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <limits>
+#include <memory>
 #include <vector>
 
 #include "base/shared.hpp"
@@ -13,21 +15,37 @@ namespace corvane::media {
 
 /// A lane claims a packet only after it has written the samples, so a lane that stalls holds nothing back. Both may
 /// write the same samples to the same place. Safe in real time, once it is made.
+///
+/// The routes of a RouteGroup also share the claims of their stream. There, `played` is the fate of the packet on all
+/// of them, and `missed` leaves it to each route's own claims. A route claims a packet only once it has so left it.
 class Claims {
  public:
   enum class Fate : std::uint8_t { open, played, missed };
 
   /// Remembers about `packets` consecutive packets.
-  explicit Claims(std::size_t packets) : words_(std::bit_ceil(packets / kPacketsInWord)) {}
+  explicit Claims(std::size_t packets, Claims* of_group = nullptr)
+      : words_(std::bit_ceil(packets / kPacketsInWord)),
+        group_(of_group != nullptr ? std::make_unique<Membership>(*of_group) : nullptr) {}
+
+  /// The route is in its stream's groups from `packet` on. For the first lane, before a group claims that packet.
+  void join_group(PacketNumber packet) { group_->from.set(packet); }
 
   /// A packet that it has forgotten is taken to have been missed.
-  Fate of(PacketNumber packet) const { return fate_in(word_of(packet).get(), packet); }
+  Fate of(PacketNumber packet) const {
+    const Fate own = own_fate(packet);
+    return own == Fate::open && is_played_by_group(packet) ? Fate::played : own;
+  }
 
   /// False unless the packet was open.
-  bool claim(PacketNumber packet, Fate fate) { return change(packet, Fate::open, fate); }
+  bool claim(PacketNumber packet, Fate fate) {
+    if (group_ && !group_->claims.change(packet, Fate::open, Fate::missed) && is_played_by_group(packet)) return false;
+    return change(packet, Fate::open, fate);
+  }
 
   /// A packet that was played did not sound after all. False if it had not been played.
-  bool take_back(PacketNumber packet) { return change(packet, Fate::played, Fate::missed); }
+  bool take_back(PacketNumber packet) {
+    return change(packet, is_played_by_group(packet) ? Fate::open : Fate::played, Fate::missed);
+  }
 
   /// The route's other source has played the packet's samples, whatever became of the packet itself.
   void cover(PacketNumber packet) {
@@ -39,6 +57,18 @@ class Claims {
 
  private:
   static constexpr PacketNumber kPacketsInWord = 16;
+
+  struct Membership {
+    explicit Membership(Claims& of_group) : claims(of_group) {}
+
+    Claims& claims;
+    Shared<PacketNumber> from{std::numeric_limits<PacketNumber>::max()};
+  };
+
+  Fate own_fate(PacketNumber packet) const { return fate_in(word_of(packet).get(), packet); }
+  bool is_played_by_group(PacketNumber packet) const {
+    return group_ && group_->claims.own_fate(packet) == Fate::played && packet >= group_->from.get();
+  }
 
   // A word has its number in the high half, and a Fate in two bits for each packet in the low.
   static std::uint32_t number_of(PacketNumber packet) { return static_cast<std::uint32_t>(packet / kPacketsInWord); }
@@ -62,6 +92,7 @@ class Claims {
   }
 
   mutable std::vector<Shared<std::uint64_t>> words_;
+  std::unique_ptr<Membership> group_;
 };
 
 }  // namespace corvane::media

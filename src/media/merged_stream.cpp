@@ -50,7 +50,10 @@ void MergedStream::add(Playout& playout, SampleTime from, const Alignment* kept)
     merge_.note_move(0, 0);
     merge_.reset_skew();
   }
-  playouts_.push_back(playout);
+  const auto is_grouped = [](const Playout& each) { return each.whole().is_grouped; };
+  const bool goes_last = playouts_.empty() || is_grouped(playout) || !is_grouped(playouts_.back());
+  playouts_.insert(goes_last ? playouts_.end() : std::find_if(playouts_.begin(), playouts_.end(), is_grouped), playout);
+  groups_.note_change();
 }
 
 bool MergedStream::offer(const Copy& copy, ShowTime now) {
@@ -131,6 +134,19 @@ void MergedStream::restart(const Copy& copy, const Copy& kept, ShowTime now) {
   alignment_.restart(copy.shift, now);
 }
 
+/// True if it will sound on any route.
+inline bool MergedStream::play(const Copy& copy, ShowTime now) {
+  const GroupSchedule::Entry* entry = groups_.find(copy.packet, playouts_);
+  const bool has_group_played = entry != nullptr && entry->first->play_for(*entry->group, copy, alignment_.is_astray());
+  if (has_group_played) groups_.note_played(copy.packet);
+  bool sounds = has_group_played;
+  for (Playout& playout : playouts_) {
+    if (has_group_played && playout.whole().is_grouped) break;
+    sounds |= playout.play(copy, alignment_.is_astray(), now);
+  }
+  return sounds;
+}
+
 inline bool MergedStream::merge_in(const Copy& copy, ShowTime now) {
   const bool is_early = copy.margin > longest_margin_;
   if (is_early && copy.margin - kBothSlews > longest_margin_) [[unlikely]]
@@ -154,9 +170,7 @@ inline bool MergedStream::merge_in(const Copy& copy, ShowTime now) {
   if (!outcome.is_to_play) return in_time;
 
   newest_ = std::max(newest_, copy.packet);
-  bool sounds = false;
-  for (Playout& playout : playouts_) sounds |= playout.play(copy, alignment_.is_astray(), now);
-  if (sounds) alignment_.note_sound(copy.stamp, now);
+  if (play(copy, now)) alignment_.note_sound(copy.stamp, now);
   return true;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "media/alignment.hpp"
+#include "media/group_schedule.hpp"
 #include "media/playout.hpp"
 
 namespace corvane::media {
@@ -17,6 +18,7 @@ class MergedStream {
   const Merge& merge() const { return merge_; }
   const Alignment& alignment() const { return alignment_; }
   PlayoutList<MergedStream>& playouts() { return playouts_; }
+  GroupSchedule& groups() { return groups_; }
 
   /// Copies are to be placed by this.
   Duration latency() const { return latency_; }
@@ -65,7 +67,10 @@ class MergedStream {
   void note_open(PacketNumber packet) { open_from_ = std::min(open_from_, packet); }
 
   /// A route has settled its packets before `end`.
-  void note_settled(PacketNumber end) { settled_until_ = std::max(settled_until_, end); }
+  void note_settled(PacketNumber end) {
+    settled_until_ = std::max(settled_until_, end);
+    groups_.note_judged(end);
+  }
 
  private:
   Copy moved(const Copy& copy, Duration shift) const;
@@ -73,11 +78,12 @@ class MergedStream {
   bool is_handing_over(SampleTime stamp, ShowTime now) const;
   void restart(const Copy& copy, const Copy& kept, ShowTime now);
   bool merge_in(const Copy& copy, ShowTime now);
+  bool play(const Copy& copy, ShowTime now);
   void make_room(PacketNumber packet);
   PacketNumber first_unsettled() const;
   void count_unusual(const Copy& copy, const Merge::Outcome& outcome);
 
-  PlayoutList<MergedStream> playouts_;
+  PlayoutList<MergedStream> playouts_;  ///< those that are in no group come first
   PacketNumber newest_ = -1;
   PacketNumber resume_from_ = 0;    ///< after a restart
   PacketNumber open_from_ = 0;      ///< no route has an open packet before this
@@ -90,6 +96,7 @@ class MergedStream {
   Cadence cadence_;
   bool is_foreign_;
   ShowTime last_late_;  ///< when a copy last came after its deadline
+  GroupSchedule groups_;
 };
 
 }  // namespace corvane::media

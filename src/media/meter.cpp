@@ -7,6 +7,7 @@
 
 #include "media/packetiser.hpp"
 #include "media/raster.hpp"
+#include "media/route_group.hpp"
 
 namespace corvane::media {
 namespace {
@@ -93,6 +94,7 @@ Meter::Meter(const Route& route) : output_(route.output) {
 }
 
 void Meter::measure(const Block& block) {
+  if (block.group != nullptr) return measure_group(block);
   if (const auto* audio = std::get_if<AudioFormat>(&block.route.stream.format)) {
     listen(block.content, audio->channels, block.route.first_channel,
            std::span(peaks_).subspan(block.route.output - output_, block.route.channels));
@@ -100,6 +102,14 @@ void Meter::measure(const Block& block) {
     look(block, std::get<VideoFormat>(block.route.stream.format));
   }
   has_moved_.store(true, kRelaxed);
+}
+
+void Meter::measure_group(const Block& block) {
+  const std::size_t channels = std::get<AudioFormat>(block.route.stream.format).channels;
+  for (const RouteGroup::Member& member : block.group->members) {
+    listen(block.content, channels, member.first_channel, member.meter->peaks_);
+    member.meter->has_moved_.store(true, kRelaxed);
+  }
 }
 
 void Meter::measure_input(Bytes content) {

@@ -31,7 +31,8 @@ class Meter {
  public:
   explicit Meter(const Route& route);
 
-  /// A block of the route, or of some of its outputs. Safe in real time.
+  /// A block of the route, of some of its outputs, or of its group, whose other meters then measure too. Safe in real
+  /// time.
   void measure(const Block& block);
   /// The same for a packet at its sender. The route must have all the channels of an audio stream.
   void measure_input(Bytes content);
@@ -40,6 +41,7 @@ class Meter {
   std::optional<Reading> take(bool with_picture);
 
  private:
+  static void measure_group(const Block& block);
   void look(const Block& block, const VideoFormat& format);
 
   std::atomic<bool> has_moved_ = false;

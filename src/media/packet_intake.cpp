@@ -147,7 +147,7 @@ Verdict PacketIntake::on_datagram(Leg leg, const wire::Datagram& datagram, Local
 }
 
 bool PacketIntake::passes_tag_check(Subscription& subscription, Bytes packet, Bytes content, LocalTime arrived) {
-  if (subscription.tags.passes(rules_.tag_keys, packet, content, arrived)) return true;
+  if (subscription.tags.passes(rules_.tag_keys, packet, content, arrived, &digests_)) return true;
   actions_.copies_differ(subscription.stream);
   refuse(subscription, packet, arrived);
   return false;

@@ -28,6 +28,7 @@ class PacketIntake {
   void swap_rules(IntakeRules& rules) { std::swap(rules_, rules); }
   LatencyListener& latency_listener() { return latency_; }
 
+  void foresee(std::span<const Bytes> payloads) { digests_.foresee(payloads); }
   Verdict on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived);
 
  private:
@@ -45,6 +46,7 @@ class PacketIntake {
   PlayerActions& actions_;
   IntakeRules rules_;
   LatencyListener latency_;
+  BodyDigests digests_;
 };
 
 }  // namespace corvane::media

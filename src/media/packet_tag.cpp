@@ -1,12 +1,11 @@
 #include "media/packet_tag.hpp"
 
-#include <sodium.h>
-
 #include <algorithm>
 #include <bit>
 #include <span>
 
 #include "base/assert.hpp"
+#include "media/siphash_batch.hpp"
 
 namespace corvane::media {
 namespace {
@@ -14,44 +13,54 @@ namespace {
 /// A copy that is further behind the first is checked in full.
 constexpr Duration kUsualSkew = 8ms;
 
-std::uint64_t siphash(const std::uint8_t* key, Bytes bytes) {
-  std::array<std::uint8_t, crypto_shorthash_siphash24_BYTES> digest{};
-  crypto_shorthash_siphash24(digest.data(), bytes.data(), bytes.size(), key);
-  return load_be<std::uint64_t>(digest.data());
-}
+/// The second half of a key is for the second step.
+constexpr std::size_t kSecondKeyAt = 16;
 
 /// The bits of a stamp that its RTP timestamp lacks. They change more often than either kind of timestamp wraps.
 std::uint8_t era_of(SampleTime stamp) { return static_cast<std::uint8_t>(stamp.n >> 31); }
 
 std::size_t end_of_sources(Bytes packet) { return wire::kRtpHeaderSize + std::size_t{4} * (packet[0] & 0x0f); }
 
-/// Of the header extension and the payload.
-std::uint64_t body_digest(const TagKeys::Key& key, Bytes packet) {
-  return siphash(key.data(), packet.subspan(end_of_sources(packet)));
+/// The header extension and the payload. A packet that is only foreseen may be anything.
+Bytes body_of(Bytes packet) {
+  return packet.empty() ? packet : packet.subspan(std::min(end_of_sources(packet), packet.size()));
 }
 
-/// It covers all but the contributing sources. They lie between the fixed header and the body, hence the two steps.
-std::uint64_t tag_of(const TagKeys::Key& key, Bytes packet, std::uint64_t body, std::uint8_t era) {
-  std::array<std::uint8_t, wire::kRtpHeaderSize + sizeof body + sizeof era> covered{};
+/// A tag covers all but the contributing sources. They lie between the fixed header and the body, hence two steps.
+using SecondStep = std::array<std::uint8_t, wire::kRtpHeaderSize + sizeof(std::uint64_t) + 1>;
+
+SecondStep second_step(Bytes packet, std::uint64_t body_digest, std::uint8_t era) {
+  SecondStep covered{};
   std::copy_n(packet.begin(), wire::kRtpHeaderSize, covered.begin());
-  store_be(&covered[wire::kRtpHeaderSize], body);
+  store_be(&covered[wire::kRtpHeaderSize], body_digest);
   covered.back() = era;
-  return siphash(&key[crypto_shorthash_siphash24_KEYBYTES], covered) << 8 | era;
+  return covered;
 }
+
+std::uint64_t tag_of(std::uint64_t second_digest, std::uint8_t era) { return second_digest << 8 | era; }
 
 /// The era of the packet, if any pair of its contributing sources is a good tag.
-std::optional<std::uint8_t> find_good_tag(const TagKeys& keys, Bytes packet) {
+std::optional<std::uint8_t> find_good_tag(const TagKeys& keys, Bytes packet, BodyDigests* ahead) {
   const std::size_t end = end_of_sources(packet);
   if (end < wire::kRtpHeaderSize + kPacketTagSize) return std::nullopt;
   for (const TagKeys::Key& key : std::span(keys.all).first(keys.count)) {
-    const std::uint64_t body = body_digest(key, packet);
-    for (std::size_t at = wire::kRtpHeaderSize; at + kPacketTagSize <= end; at += kPacketTagSize) {
-      const auto shown = load_be<std::uint64_t>(&packet[at]);
+    const bool is_ahead = ahead != nullptr && &key == keys.all.data();
+    const std::uint64_t body = is_ahead ? ahead->of(key, packet) : siphash(key.data(), body_of(packet));
+    // The last pair is tried first, since the source's tags come before the packet's.
+    for (std::size_t pair = (end - wire::kRtpHeaderSize) / kPacketTagSize; pair > 0; --pair) {
+      const auto shown = load_be<std::uint64_t>(&packet[wire::kRtpHeaderSize + (pair - 1) * kPacketTagSize]);
       const auto era = static_cast<std::uint8_t>(shown);
-      if (shown == tag_of(key, packet, body, era)) return era;
+      if (shown == tag_of(siphash(&key[kSecondKeyAt], second_step(packet, body, era)), era)) return era;
     }
   }
   return std::nullopt;
+}
+
+/// The pairs of contributing sources that are still zero.
+MutableBytes room_for_tags(MutableBytes packet) {
+  std::size_t at = wire::kRtpHeaderSize;
+  while (at < end_of_sources(packet) && load_be<std::uint64_t>(&packet[at]) != 0) at += kPacketTagSize;
+  return packet.subspan(at, end_of_sources(packet) - at);
 }
 
 }  // namespace
@@ -62,22 +71,49 @@ bool has_room_for_source_tags(const Packetiser& packetiser) {
   return packetiser.largest_packet() + kRoomNeeded <= wire::kMaxDatagramPayload;
 }
 
-void write_tags(const TagKeys& keys, SampleTime stamp, MutableBytes packet) {
-  std::size_t at = wire::kRtpHeaderSize;
-  while (at < end_of_sources(packet) && load_be<std::uint64_t>(&packet[at]) != 0) at += kPacketTagSize;
-  const std::size_t count = (end_of_sources(packet) - at) / kPacketTagSize;
-  CORVANE_ASSERT(count > 0 && count <= keys.count);
-  for (const TagKeys::Key& key : std::span(keys.all).first(count)) {
-    store_be(&packet[at], tag_of(key, packet, body_digest(key, packet), era_of(stamp)));
-    at += kPacketTagSize;
+void write_tags(const TagKeys& keys, std::span<const Untagged> packets) {
+  CORVANE_ASSERT(packets.size() <= kTagBatch);
+  std::array<MutableBytes, kTagBatch> rooms;
+  for (std::size_t each = 0; each < packets.size(); ++each) {
+    rooms[each] = room_for_tags(packets[each].bytes);
+    CORVANE_ASSERT(!rooms[each].empty() && rooms[each].size() <= keys.count * kPacketTagSize);
   }
+  std::array<Bytes, kTagBatch> messages;
+  std::array<SecondStep, kTagBatch> steps;
+  std::array<std::uint64_t, kTagBatch> digests;
+  for (std::size_t generation = 0; generation < keys.count; ++generation) {
+    const TagKeys::Key& key = keys.all[generation];
+    for (std::size_t each = 0; each < packets.size(); ++each) messages[each] = body_of(packets[each].bytes);
+    siphash_batch(key.data(), std::span(messages).first(packets.size()), digests.data());
+    for (std::size_t each = 0; each < packets.size(); ++each)
+      messages[each] = steps[each] = second_step(packets[each].bytes, digests[each], era_of(packets[each].stamp));
+    siphash_batch(&key[kSecondKeyAt], std::span(messages).first(packets.size()), digests.data());
+    for (std::size_t each = 0; each < packets.size(); ++each) {
+      if (const std::size_t at = generation * kPacketTagSize; at < rooms[each].size())
+        store_be(&rooms[each][at], tag_of(digests[each], era_of(packets[each].stamp)));
+    }
+  }
+}
+
+std::uint64_t BodyDigests::of(const TagKeys::Key& key, Bytes packet) {
+  const auto is_it = [packet](Bytes each) { return each.data() == packet.data() && each.size() == packet.size(); };
+  if (const auto found = std::ranges::find_if(hashed_, is_it); found != hashed_.end() && key == key_)
+    return digests_[found - hashed_.begin()];
+  const auto first = std::ranges::find_if(coming_, is_it);
+  if (first == coming_.end()) return siphash(key.data(), body_of(packet));
+  hashed_ = {first, std::min<std::size_t>(coming_.end() - first, kTagBatch)};
+  key_ = key;
+  std::array<Bytes, kTagBatch> bodies;
+  std::ranges::transform(hashed_, bodies.begin(), body_of);
+  siphash_batch(key.data(), std::span(bodies).first(hashed_.size()), digests_.data());
+  return digests_[0];
 }
 
 TagCheck::TagCheck(const Packetiser& packetiser)
     : played_(
           std::bit_ceil(static_cast<std::size_t>(seconds(kUsualSkew) * packetiser.cadence().packets_per_second()))) {}
 
-bool TagCheck::passes(const TagKeys& keys, Bytes packet, Bytes content, LocalTime arrived) {
+bool TagCheck::passes(const TagKeys& keys, Bytes packet, Bytes content, LocalTime arrived, BodyDigests* ahead) {
   last_.reset();
   const auto sequence = load_be<std::uint16_t>(&packet[2]);
   const std::uint64_t header_digest = siphash(keys.all[0].data(), {packet.data(), content.data()});
@@ -86,7 +122,7 @@ bool TagCheck::passes(const TagKeys& keys, Bytes packet, Bytes content, LocalTim
     last_ = first;
     return true;
   }
-  const std::optional<std::uint8_t> era = find_good_tag(keys, packet);
+  const std::optional<std::uint8_t> era = find_good_tag(keys, packet, ahead);
   if (!era) return false;
   last_ = {header_digest, arrived, sequence, *era};
   return true;

@@ -7,6 +7,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/bytes.hpp"
@@ -21,14 +22,43 @@ struct TagKeys {
 
   std::array<Key, kMostPacketTags> all{};
   std::uint8_t count = 0;
+
+  bool operator==(const TagKeys&) const = default;
 };
 
 /// Whether every packet of the stream has room for source tags beside its packet tags. Both ends know this from the
 /// format.
 bool has_room_for_source_tags(const Packetiser& packetiser);
 
-/// Fills in the tags that write_info() has left room for, once the packet has its content.
-void write_tags(const TagKeys& keys, SampleTime stamp, MutableBytes packet);
+/// A packet that has its content, and for whose tags write_info() has left room.
+struct Untagged {
+  MutableBytes bytes;
+  SampleTime stamp;
+};
+
+/// As many as the widest vectors hash at once.
+inline constexpr std::size_t kTagBatch = 8;
+
+/// Fills in the tags of up to kTagBatch packets.
+void write_tags(const TagKeys& keys, std::span<const Untagged> packets);
+
+/// Hashes a packet's body together with those that are about to come, since each of them is likely to be needed too.
+class BodyDigests {
+ public:
+  /// See platform::MediaTask::foresee().
+  void foresee(std::span<const Bytes> payloads) {
+    coming_ = payloads;
+    hashed_ = {};
+  }
+
+  std::uint64_t of(const TagKeys::Key& key, Bytes packet);
+
+ private:
+  std::span<const Bytes> coming_;
+  std::span<const Bytes> hashed_;
+  TagKeys::Key key_{};
+  std::array<std::uint64_t, kTagBatch> digests_{};
+};
 
 /// A receiver's check of one stream's tags. Safe in real time, once it is made.
 class TagCheck {
@@ -36,7 +66,7 @@ class TagCheck {
   explicit TagCheck(const Packetiser& packetiser);
 
   /// `content` is the end of `packet`, which is sound RTP.
-  bool passes(const TagKeys& keys, Bytes packet, Bytes content, LocalTime arrived);
+  bool passes(const TagKeys& keys, Bytes packet, Bytes content, LocalTime arrived, BodyDigests* ahead = nullptr);
 
   /// Whether the packet that last passed was made whole wraps of the RTP timestamp away from `stamp`.
   bool is_replayed_at(SampleTime stamp) const;

@@ -52,6 +52,7 @@ void Patcher::begin(PatchHeader& patch) {
   from_ = clock_.is_set() ? patch.agree(earliest_stamp(patch), from_) : patch.propose(from_);
   for (Subscription* subscription : patch.changed) {
     subscription->patched_from = subscription->packetiser.cadence().first_heard(from_);
+    subscription->merged.groups().end_at(*subscription->patched_from);
     if (patch.latency) subscription->merged.set_latency(*patch.latency, from_);
   }
 }

@@ -23,6 +23,7 @@ class Player {
   void move_to(LocalTime now);
   const MediaClock& clock() const { return clock_; }
 
+  void foresee(std::span<const Bytes> payloads) { intake_.foresee(payloads); }
   Verdict on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
     return intake_.on_datagram(leg, datagram, arrived);
   }

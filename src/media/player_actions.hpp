@@ -17,6 +17,9 @@ class PlayerActions {
 
   virtual HandOver play(Block block) = 0;
 
+  /// See platform::Converters. Control asks.
+  virtual bool takes_groups() const { return false; }
+
   /// Whether a new `address` on `leg` may be the sender of one of the show's own streams, given its packet's `tag`.
   virtual bool admits(const Stream&, Leg, wire::Ipv4 /*address*/, std::optional<std::uint32_t> /*tag*/) { return true; }
 

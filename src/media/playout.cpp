@@ -45,9 +45,17 @@ PatchedRoute::PatchedRoute(const Route& asked, Duration in_force, MergedStream& 
       parts(asked.channels, Playout(*this, latency, source.merge(), actions)),
       stats(asked.channels) {}
 
+std::size_t claims_to_keep(const Stream& stream, Duration wait) {
+  return std::max(kFewestClaims, ring_packets(Cadence(stream.format), wait));
+}
+
 void PatchedRoute::keep_claims(Duration wait) {
-  const std::size_t packets = std::max(kFewestClaims, ring_packets(Cadence(route.stream.format), wait));
-  while (claims.size() < parts.size()) claims.emplace_back(packets);
+  while (claims.size() < parts.size()) claims.emplace_back(claims_to_keep(route.stream, wait), group_claims.get());
+}
+
+void PatchedRoute::set_in_table_from(SampleTime stamp) {
+  if (is_grouped && stamp != in_table_from.get()) stream.groups().withdraw();
+  in_table_from.set(stamp);
 }
 
 // A packet can be muted, or missed by a sound card, until it has fired. So the misses last for the route's delay too.
@@ -94,6 +102,7 @@ void Playout::begin_alone(SampleTime from) {
   from_ = std::max(earliest_, from);
   unsettled_ = first_ = cadence_.first_heard(from_);
   whole_->stream.note_open(first_);
+  whole_->stream.groups().note_change();
   report_start(from_);
   if (claims_ != nullptr) tell_standby();
 }
@@ -115,6 +124,8 @@ ShowTime Playout::try_to_retire(ShowTime now) {
     return last_deadline;
   settle_before(end_);
   report_stats();
+  newest_ = newest();  // since its stream may be gone while it sounds out
+  grouped_from_ = RouteGroup::kNever;
   return ShowTime::never();
 }
 
@@ -135,6 +146,31 @@ bool Playout::play(const Copy& copy, bool is_astray, ShowTime now) {
   if (outcome != HandOver::played) [[unlikely]]
     misses_.note(copy.packet, copy.packet + 1, outcome);
   return outcome == HandOver::played;
+}
+
+bool Playout::play_for(const RouteGroup& group, const Copy& copy, bool is_astray) {
+  const auto fate = [&] { return group.claims ? group.claims->of(copy.packet) : Claims::Fate::open; };
+  if (fate() == Claims::Fate::open && hand_over(copy, is_astray, Precedence::only, &group) == HandOver::played)
+    return true;
+  return fate() == Claims::Fate::played;
+}
+
+PacketNumber Playout::first_whole_packet() const {
+  const SampleTime from = std::max(from_, whole_->in_table_from.get());
+  return !begun_ || whole_->parts_used > 1 || from == kNoStamp ? RouteGroup::kNever : cadence_.first_from(from);
+}
+
+void Playout::join_group(PacketNumber packet) {
+  if (packet >= grouped_from_) return;
+  grouped_from_ = packet;
+  if (claims_ != nullptr) claims_->join_group(packet);
+}
+
+/// That it has handed over, by itself or in a group.
+PacketNumber Playout::newest() const {
+  if (grouped_from_ == RouteGroup::kNever) return newest_;
+  const PacketNumber in_group = std::min(whole_->stream.groups().newest(), end_ - 1);
+  return in_group >= grouped_from_ ? std::max(newest_, in_group) : newest_;
 }
 
 void Playout::count_unusual(const Copy& copy, const Merge::Outcome& outcome) {
@@ -197,7 +233,7 @@ SampleTime Playout::first_owed(const Copy& copy, ShowTime now) const {
   return cadence_.is_video() ? std::min(copy.stamp, sample_at(now)) : copy.stamp;
 }
 
-inline HandOver Playout::hand_over(const Copy& copy, bool is_astray, Precedence precedence) {
+inline HandOver Playout::hand_over(const Copy& copy, bool is_astray, Precedence precedence, const RouteGroup* group) {
   if (copy.packet < noticed_until_) [[unlikely]]
     return HandOver::too_late;
   if (copy.stamp < whole_->in_table_from.get()) [[unlikely]]
@@ -214,7 +250,8 @@ inline HandOver Playout::hand_over(const Copy& copy, bool is_astray, Precedence 
     block.displacement = {cadence_.packets_in(copy.shift), -cadence_.excess_over(copy.shift)};
   }
   block.meter = &whole_->meter;
-  block.claims = claims_;
+  block.claims = group != nullptr ? group->claims.get() : claims_;
+  block.group = group;
   block.precedence = precedence;
   newest_ = std::max(newest_, copy.packet);
   return actions_->play(block);
@@ -231,7 +268,7 @@ void Playout::note_outage(SampleSpan outage, GapCause cause) {
   const bool is_muted = cause == GapCause::muted;
   if (!begun_ || (cadence_.is_video() && !is_muted)) return;
   const PacketNumber outage_end = std::min({end_, reports_until_, cadence_.first_from(outage.until - fire_offset_)});
-  const PacketNumber end = std::min(outage_end, newest_ + 1);
+  const PacketNumber end = std::min(outage_end, newest() + 1);
   const PacketNumber first =
       std::max({first_, reports_from_, taken_back_until_, cadence_.first_heard(outage.from - fire_offset_)});
   // A route may begin or end within a packet, and the rest of that packet is not its own.
@@ -258,7 +295,7 @@ void Playout::note_outage(SampleSpan outage, GapCause cause) {
 /// A packet did not sound. True if it has been settled as played, and so is now a gap for the caller to report.
 bool Playout::take_back(PacketNumber packet, HandOver outcome) {
   const bool is_open = packet >= unsettled_;
-  if (claims_ != nullptr && packet > newest_) {
+  if (claims_ != nullptr && packet > newest()) {
     if (!claims_->take_back(packet)) return false;
   } else {
     const bool was_played = misses_.of(packet) == HandOver::played && (!is_open || merge_->is_in_time(packet));
@@ -318,6 +355,7 @@ void Playout::notice_gaps_before(PacketNumber end) {
     const Merge::Run run = merge_->run_from(first, end);
     for_each_gap(run, [this](const Gap& gap) {
       noticed_until_ = gap.first + gap.packets;
+      whole_->stream.groups().note_judged(noticed_until_);
       actions_->gap_noticed(route_.stream, gap);
     });
     first = run.end;
@@ -361,7 +399,7 @@ void Playout::report_stats() {
   stats.stream = route_.stream.id;
   if (least_margin_ != Duration::max()) stats.margin = std::exchange(least_margin_, Duration::max());
   merge_->describe_skew(stats);
-  stats.out_of_place = whole_->stream.alignment().is_astray() && newest_ >= unsettled_;
+  stats.out_of_place = whole_->stream.alignment().is_astray() && newest() >= unsettled_;
   whole_->stats[part()].publish(stats);
   actions_->route_stats(route_.stream, stats);
 }

@@ -23,6 +23,9 @@ inline constexpr SampleTime kNoStamp{std::numeric_limits<std::int64_t>::max()};
 /// The packets for which a route waited, before it began at the end of `stamps`.
 Gap gap_before(const Route& route, SampleSpan stamps);
 
+/// How many packets of a stream Claims must remember, if they may have waited so long.
+std::size_t claims_to_keep(const Stream& stream, Duration wait);
+
 struct PatchedRoute;
 class MergedStream;
 class SourcePair;
@@ -74,7 +77,7 @@ class Playout : public PlayoutHook<MergedStream>, public PlayoutHook<class Patch
   void give_way(SampleTime from);
 
   /// Whether it was stopped before its first stamp, and so never plays.
-  bool is_empty() const { return until_ == from_ && newest_ < 0; }
+  bool is_empty() const { return until_ == from_ && newest() < 0; }
 
   /// Makes a stopped route's last reports once no copy can matter to it, and returns never. From then on it does not
   /// read the merge. Until then, returns when to try again.
@@ -82,6 +85,15 @@ class Playout : public PlayoutHook<MergedStream>, public PlayoutHook<class Patch
 
   /// Takes the first copy of a packet to come in time. True if it will sound. Its block is marked if `is_astray`.
   bool play(const Copy& copy, bool is_astray, ShowTime now);
+
+  /// The same for all of a `group`, whose first route this is. False if each of them is to be given the copy instead.
+  bool play_for(const RouteGroup& group, const Copy& copy, bool is_astray);
+
+  /// From which it plays each packet uncut on all the route's outputs, as far as is known. RouteGroup::kNever if none.
+  PacketNumber first_whole_packet() const;
+
+  /// A group may play its packets from that one on.
+  void join_group(PacketNumber packet);
 
   /// Counts a copy that was not its leg's first of an open packet.
   void count_unusual(const Copy& copy, const Merge::Outcome& outcome);
@@ -128,7 +140,8 @@ class Playout : public PlayoutHook<MergedStream>, public PlayoutHook<class Patch
   void begin_with(const Copy& copy, ShowTime now);
   bool has_waited(const Copy& copy, ShowTime now) const;
   SampleTime first_owed(const Copy& copy, ShowTime now) const;
-  HandOver hand_over(const Copy& copy, bool is_astray, Precedence precedence);
+  PacketNumber newest() const;
+  HandOver hand_over(const Copy& copy, bool is_astray, Precedence precedence, const RouteGroup* group = nullptr);
   HandOver hand_over_unless_claimed(const Copy& copy, bool is_astray, Precedence precedence);
   std::size_t part() const;
   void tell_standby() const;
@@ -153,7 +166,8 @@ class Playout : public PlayoutHook<MergedStream>, public PlayoutHook<class Patch
   PacketNumber end_ = std::numeric_limits<PacketNumber>::max();
   PacketNumber unsettled_ = std::numeric_limits<PacketNumber>::max();
   PacketNumber noticed_until_ = 0;  ///< the end of the last gap of which it has given notice
-  PacketNumber newest_ = -1;        ///< that it has handed over
+  PacketNumber newest_ = -1;        ///< that it has handed over itself
+  PacketNumber grouped_from_ = std::numeric_limits<PacketNumber>::max();
   std::int64_t fire_offset_ = 0;
   PlayerActions* actions_;
   PatchedRoute* whole_;
@@ -215,6 +229,13 @@ struct PatchedRoute {
   std::vector<Published<RouteStats>> stats;  ///< of each part, for control
 
   SourcePair* pair = nullptr;  ///< if it is one of a route's two sources
+
+  /// It is a member of its stream's RouteGroup, from its patch until its removal.
+  bool is_grouped = false;
+  std::shared_ptr<Claims> group_claims;
+
+  /// For the first lane.
+  void set_in_table_from(SampleTime stamp);
 
   /// The route is silent before this stamp. The device had no table that it could trust, and the crew may have muted,
   /// turned down or removed the route.

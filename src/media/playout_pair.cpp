@@ -13,7 +13,7 @@ Playout* Playout::other() const {
 bool Playout::is_selected() const { return whole_->pair == nullptr || whole_->pair->is_selected(*whole_); }
 
 SampleTime Playout::first_awaited(ShowTime now) const {
-  const SampleTime own = cadence_.stamp(std::max(newest_ + 1, first_due_after(now)));
+  const SampleTime own = cadence_.stamp(std::max(newest() + 1, first_due_after(now)));
   const Playout* source = other();
   return source == nullptr ? own : std::max(own, source->cadence_.stamp(source->newest_ + 1));
 }

@@ -120,6 +120,7 @@ std::shared_ptr<const PatchHeader> Receiver::compile(std::span<const Route> rout
     routes_.insert(removed.extract(find_route(removed, route)));
     if (route.backup) routes_.insert(removed.extract(find_route(removed, route)));
   }
+  choose_grouped(added);
   if (outputs > outputs_) make_room_for(outputs);
   publish_index();
 
@@ -190,8 +191,11 @@ void Receiver::post_patch(const std::shared_ptr<PatchHeader>& header, std::multi
   }
   for (const auto& [output, kept] : routes_) {
     if (withholds_ || kept.route->in_table_from.get() != kNoStamp) continue;
-    steps.add([&patcher, &from = kept.route->in_table_from] { from.set(std::min(from.get(), patcher.stamp())); });
+    steps.add([&patcher, &route = *kept.route] {
+      route.set_in_table_from(std::min(route.in_table_from.get(), patcher.stamp()));
+    });
   }
+  regroup(header);
   steps.add([&patcher, header] { patcher.end(*header); });
   if (standby_ == nullptr) return publish();
   recent_patches_.push_back(header);
@@ -228,7 +232,7 @@ void Receiver::set_lacks_table(bool lacks) {
   if (!lacks || std::exchange(withholds_, true)) return;
   // As a step, so that it follows any that has yet to end an earlier silence.
   for (const auto& [output, patched] : routes_)
-    player_.steps_.add([&from = patched.route->in_table_from] { from.set(kNoStamp); });
+    player_.steps_.add([&route = *patched.route] { route.set_in_table_from(kNoStamp); });
   publish();
 }
 

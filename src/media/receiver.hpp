@@ -160,6 +160,8 @@ class Receiver {
     Duration room_for{};  ///< the longest latency that its merge has had
     std::size_t routes = 0;
     bool is_prepared = false;
+    StandbyPlan::Groups groups{};
+    std::shared_ptr<Claims> group_claims{};
   };
 
   struct Patched : StandbyPlan::Entry {
@@ -179,6 +181,10 @@ class Receiver {
   void make_route(const Route& route, const std::shared_ptr<PatchHeader>& header, std::vector<Patched*>& added);
   void post_patch(const std::shared_ptr<PatchHeader>& header, std::multimap<OutputId, Patched> removed,
                   std::span<Patched* const> added);
+
+  // In receiver_groups.cpp.
+  void choose_grouped(std::span<Patched* const> added);
+  void regroup(const std::shared_ptr<PatchHeader>& patch);
 
   // In receiver_standby.cpp.
   void share_with_standby(Patched& added);

@@ -28,10 +28,12 @@ void Receiver::publish_plan() {
   std::vector<Subscription*> subscriptions;
   for (const auto& [id, joined] : joined_) {
     subscriptions.push_back(joined.subscription.get());
-    plan.streams[subscriptions.back()].subscription = joined.subscription;
+    plan.streams[subscriptions.back()] = {joined.subscription, joined.groups};
   }
   const auto add = [&](const Patched& patched) {
-    if (patched.joined != nullptr) plan.streams[patched.joined->subscription.get()].routes.push_back(patched);
+    if (patched.joined == nullptr) return;
+    StandbyPlan::Joined& stream = plan.streams[patched.joined->subscription.get()];
+    (patched.route->is_grouped ? stream.grouped_routes : stream.other_routes).push_back(patched);
   };
   std::ranges::for_each(removed_, add);
   for (const auto& [output, patched] : routes_) add(patched);

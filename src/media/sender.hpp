@@ -58,9 +58,11 @@ class Sender {
     info_.packet_tags = keys.count;
   }
 
-  /// Completes a packet that has its content.
+  const TagKeys& tag_keys() const { return tag_keys_; }
+
+  /// Completes one packet that has its content.
   void sign(PacketNumber packet, MutableBytes bytes) const {
-    if (info_.packet_tags > 0) write_tags(tag_keys_, packetiser_.cadence().stamp(packet), bytes);
+    if (info_.packet_tags > 0) write_tags(tag_keys_, std::array{Untagged{bytes, packetiser_.cadence().stamp(packet)}});
   }
 
   void set_tags(const SourceTags& tags) { info_.tags = tags; }

@@ -90,42 +90,73 @@ std::optional<StandbyPlayer::Packet> StandbyPlayer::open(const Subscription& sub
   return Packet{datagram.payload, opened->content, *sent, *sent + cadence.packets_in(shift), shift, arrived};
 }
 
-bool StandbyPlayer::play(Subscription& subscription, const Packet& packet) {
-  const Cadence& cadence = subscription.packetiser.cadence();
-  bool is_checked = false;
-  bool has_played = false;
-  for (const StandbyPlan::Entry& entry : plan_.get().streams.at(&subscription).routes) {
-    PatchedRoute& route = *entry.route;
-    if (entry.begins_whole && route.claims[0].of(packet.number) != Claims::Fate::open) continue;
-    const SampleSpan span = span_of(entry, cadence);
-    const SampleTime stamp = cadence.stamp(packet.number);
-    if (span.from >= span.until || stamp >= span.until || packet.number < cadence.first_heard(span.from)) continue;
-    if (stamp < route.in_table_from.get()) continue;
-    if (cadence.deadline(packet.number, route.latency) - cadence.excess_over(packet.shift) <=
-        clock_.show_time_of(packet.arrived))
-      continue;
-    for (std::size_t part = 0; part < (entry.begins_whole ? 1 : route.parts_used); ++part) {
-      if (route.claims[part].of(packet.number) != Claims::Fate::open) continue;
-      if (!std::exchange(is_checked, true) && !is_genuine(subscription, packet)) return false;
-      Block block{entry.begins_whole ? route.route : route.parts[part].route(), packet.number, stamp,
-                  stamp + cadence.playout_offset(route.latency) + route.route.delay_samples, packet.content};
-      block.cut_to(span);
-      block.displacement = {packet.number - packet.sent, -cadence.excess_over(packet.shift)};
-      block.claims = &route.claims[part];
-      if (route.pair != nullptr) block.precedence = route.pair->precedence(route, stamp);
-      // The first lane leaves a needless fallback unclaimed, so that is no sign of a stall.
-      has_played |= outputs_.play(block) == HandOver::played && block.precedence != Precedence::fallback;
-    }
+bool StandbyPlayer::play(Subscription& subscription, Packet packet) {
+  const StandbyPlan::Joined& joined = plan_.get().streams.at(&subscription);
+  if (!joined.grouped_routes.empty() && !play_group(subscription, joined.groups, packet)) {
+    for (const StandbyPlan::Entry& entry : joined.grouped_routes) play_route(subscription, entry, packet);
   }
-  return has_played;
+  for (const StandbyPlan::Entry& entry : joined.other_routes) play_route(subscription, entry, packet);
+  return packet.has_played;
 }
 
-bool StandbyPlayer::is_genuine(Subscription& subscription, const Packet& packet) const {
+/// True if either lane has played the packet on all of the stream's grouped routes.
+bool StandbyPlayer::play_group(Subscription& subscription, const StandbyPlan::Groups& groups, Packet& packet) {
+  const Cadence& cadence = subscription.packetiser.cadence();
+  const bool is_before_patch = cadence.stamp(packet.number + 1) <= groups.patch->stamp.get();
+  const RouteGroup* group = (is_before_patch ? groups.previous : groups.current).get();
+  if (group == nullptr) return false;
+  if (group->claims->of(packet.number) == Claims::Fate::open && packet.number >= group->from.get() &&
+      is_in_time(cadence, group->latency, packet) && is_genuine(subscription, packet)) {
+    Block block = block_of(cadence, group->first, group->latency, packet);
+    block.claims = group->claims.get();
+    block.group = group;
+    packet.has_played |= outputs_.play(block) == HandOver::played;
+  }
+  return group->claims->of(packet.number) == Claims::Fate::played;
+}
+
+void StandbyPlayer::play_route(Subscription& subscription, const StandbyPlan::Entry& entry, Packet& packet) {
+  const Cadence& cadence = subscription.packetiser.cadence();
+  PatchedRoute& route = *entry.route;
+  if (entry.begins_whole && route.claims[0].of(packet.number) != Claims::Fate::open) return;
+  const SampleSpan span = span_of(entry, cadence);
+  const SampleTime stamp = cadence.stamp(packet.number);
+  if (span.from >= span.until || stamp >= span.until || packet.number < cadence.first_heard(span.from)) return;
+  if (stamp < route.in_table_from.get() || !is_in_time(cadence, route.latency, packet)) return;
+  for (std::size_t part = 0; part < (entry.begins_whole ? 1 : route.parts_used); ++part) {
+    if (route.claims[part].of(packet.number) != Claims::Fate::open || !is_genuine(subscription, packet)) continue;
+    Block block =
+        block_of(cadence, entry.begins_whole ? route.route : route.parts[part].route(), route.latency, packet);
+    block.cut_to(span);
+    block.claims = &route.claims[part];
+    if (route.pair != nullptr) block.precedence = route.pair->precedence(route, stamp);
+    // The first lane leaves a needless fallback unclaimed, so that is no sign of a stall.
+    packet.has_played |= outputs_.play(block) == HandOver::played && block.precedence != Precedence::fallback;
+  }
+}
+
+bool StandbyPlayer::is_in_time(const Cadence& cadence, Duration latency, const Packet& packet) const {
+  return cadence.deadline(packet.number, latency) - cadence.excess_over(packet.shift) >
+         clock_.show_time_of(packet.arrived);
+}
+
+Block StandbyPlayer::block_of(const Cadence& cadence, const Route& route, Duration latency, const Packet& packet) {
+  const SampleTime stamp = cadence.stamp(packet.number);
+  Block block{route, packet.number, stamp, stamp + cadence.playout_offset(latency) + route.delay_samples,
+              packet.content};
+  block.displacement = {packet.number - packet.sent, -cadence.excess_over(packet.shift)};
+  return block;
+}
+
+bool StandbyPlayer::is_genuine(Subscription& subscription, Packet& packet) {
   const TagKeys& keys = plan_.get().tag_keys;
   if (keys.count == 0 || subscription.stream.dialect) return true;
   TagCheck& tags = subscription.lanes->standbys_tags;
-  return tags.passes(keys, packet.bytes, packet.content, packet.arrived) &&
-         !tags.is_replayed_at(subscription.packetiser.cadence().stamp(packet.sent));
+  if (!packet.is_genuine) {
+    packet.is_genuine = tags.passes(keys, packet.bytes, packet.content, packet.arrived, &digests_) &&
+                        !tags.is_replayed_at(subscription.packetiser.cadence().stamp(packet.sent));
+  }
+  return *packet.is_genuine;
 }
 
 }  // namespace corvane::media

@@ -22,9 +22,18 @@ struct StandbyPlan {
     bool begins_whole = false;
   };
 
+  /// Of one stream, since and before the last `patch` that changed its routes. Either may be null.
+  struct Groups {
+    std::shared_ptr<RouteGroup> current;
+    std::shared_ptr<RouteGroup> previous;
+    std::shared_ptr<const PatchHeader> patch;
+  };
+
   struct Joined {
     std::shared_ptr<Subscription> subscription;
-    std::vector<Entry> routes;
+    Groups groups;
+    std::vector<Entry> grouped_routes{};
+    std::vector<Entry> other_routes{};
   };
 
   std::vector<std::shared_ptr<PatchHeader>> patches;  ///< the latest, in order, from one whose stamp is agreed
@@ -56,6 +65,8 @@ class StandbyPlayer {
   const MediaClock& clock() const { return clock_; }
   bool has_streams() const { return !plan_.get().streams.empty(); }
 
+  void foresee(std::span<const Bytes> payloads) { digests_.foresee(payloads); }
+
   /// True if it played anything.
   bool on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived);
 
@@ -67,6 +78,8 @@ class StandbyPlayer {
     PacketNumber number = 0;  ///< in the receiver's
     Duration shift{};
     LocalTime arrived;
+    std::optional<bool> is_genuine{};  ///< once its tag has been checked
+    bool has_played = false;
   };
 
   template <class Visit>
@@ -74,13 +87,18 @@ class StandbyPlayer {
                        const Visit& visit);
   std::optional<Packet> open(const Subscription& subscription, const wire::Datagram& datagram, LocalTime arrived) const;
   void take_plan();
-  bool play(Subscription& subscription, const Packet& packet);
-  bool is_genuine(Subscription& subscription, const Packet& packet) const;
+  bool play(Subscription& subscription, Packet packet);
+  bool play_group(Subscription& subscription, const StandbyPlan::Groups& groups, Packet& packet);
+  void play_route(Subscription& subscription, const StandbyPlan::Entry& entry, Packet& packet);
+  bool is_in_time(const Cadence& cadence, Duration latency, const Packet& packet) const;
+  static Block block_of(const Cadence& cadence, const Route& route, Duration latency, const Packet& packet);
+  bool is_genuine(Subscription& subscription, Packet& packet);
 
   const Shared<std::uint64_t>& patches_posted_;
   Outputs& outputs_;
   std::uint64_t agreed_ = 0;  ///< the patches whose stamps it knows
   std::uint64_t datagrams_ = 0;
+  BodyDigests digests_;
   MediaClock clock_;
   Published<ClockMapping> mapping_;
   Published<StandbyPlan> plan_;

@@ -7,8 +7,6 @@
 namespace corvane::native {
 namespace {
 
-constexpr float kFullScale = 1 << 23;
-
 constexpr Duration kMostLag = CardPace::kMostLag;
 
 /// A jump within so many periods of the last belongs to the same break.
@@ -24,10 +22,11 @@ constexpr Duration kLongestTrim = 100ms;
 constexpr int kInputRingBits = 17;
 constexpr int kOutputRingBits = 19;
 
-std::uint32_t level_of(float sample) {
-  if (std::isnan(sample)) return 0;
-  return static_cast<std::int32_t>(std::rint(std::clamp(sample * kFullScale, -kFullScale, kFullScale - 1)));
-}
+/// The card's thread fetches a ring's samples while it works on the channels before.
+constexpr std::size_t kChannelsAhead = 2;
+
+/// And a lane so many samples ahead of the packet that it captures.
+constexpr std::int64_t kSamplesAhead = 16;
 
 }  // namespace
 
@@ -37,25 +36,17 @@ CardBridge::CardBridge(double card_rate, std::size_t period, std::size_t inputs,
   for (std::size_t each = 0; each < outputs; ++each) add_output();
 }
 
-void CardBridge::add_input() {
-  inputs_[input_count_] = std::make_unique<Channel>(kInputRingBits);
-  inputs_[input_count_]->history = from_card_.new_history();
-  ++input_count_;
-}
+void CardBridge::add_input() { inputs_.add(kInputRingBits, from_card_.new_history()); }
 
-void CardBridge::add_output() {
-  outputs_[output_count_] = std::make_unique<Channel>(kOutputRingBits);
-  outputs_[output_count_]->history = to_card_.new_history();
-  ++output_count_;
-}
+void CardBridge::add_output() { outputs_.add(kOutputRingBits, to_card_.new_history()); }
 
 void CardBridge::change_card(double card_rate, std::size_t period) {
   card_rate_ = card_rate;
   period_ = period;
   from_card_ = Resampler(card_rate, media::kSampleRate);
   to_card_ = Resampler(media::kSampleRate, card_rate);
-  for (std::size_t input = 0; input < inputs(); ++input) inputs_[input]->history = from_card_.new_history();
-  for (std::size_t output = 0; output < outputs(); ++output) outputs_[output]->history = to_card_.new_history();
+  for (std::size_t input = 0; input < inputs(); ++input) inputs_.own(input).history = from_card_.new_history();
+  for (std::size_t output = 0; output < outputs(); ++output) outputs_.own(output).history = to_card_.new_history();
   pace_.reset(expects_word_clock_);
   choose_filters();
 }
@@ -75,16 +66,49 @@ void CardBridge::choose_filters() {
 }
 
 Duration CardBridge::input_wait(std::size_t channel) const {
-  return Duration{1s} * (inputs_[channel]->delay + 1) / media::kSampleRate + lookahead_.load();
+  return Duration{1s} * (inputs_.delay(channel) + 1) / media::kSampleRate + lookahead_.load();
 }
 
 Duration CardBridge::output_lead(std::size_t channel) const {
-  return Duration{1s} * outputs_[channel]->delay.load() / media::kSampleRate + period_time() + lookahead_.load();
+  return Duration{1s} * outputs_.delay(channel) / media::kSampleRate + period_time() + lookahead_.load();
 }
 
-bool CardBridge::is_awaited(std::size_t channel, media::SampleTime end, TrueTime now) const {
-  return end.n + inputs_[channel]->delay_in_use > delivered_until_ &&
-         now < next_period_.load() + period_time() + kMostLag;
+std::optional<std::size_t> CardBridge::slowest_input(std::span<const std::size_t> channels) const {
+  const std::size_t count = inputs();
+  std::optional<std::size_t> slowest;
+  std::int64_t longest = std::numeric_limits<std::int64_t>::min();
+  for (const std::size_t channel : channels) {
+    if (channel >= count || inputs_.delay(channel) <= longest) continue;
+    slowest = channel;
+    longest = inputs_.delay(channel);
+  }
+  return slowest;
+}
+
+bool CardBridge::is_undelivered(std::span<const std::size_t> channels, media::SampleTime end) const {
+  const std::size_t count = inputs();
+  const std::int64_t margin = delivered_until_ - end.n;
+  return std::ranges::any_of(channels, [&](std::size_t it) { return it < count && inputs_.delay_in_use(it) > margin; });
+}
+
+bool CardBridge::is_overdue(TrueTime now) const { return now >= next_period_.load() + period_time() + kMostLag; }
+
+bool CardBridge::capture_whole(std::span<const std::size_t> channels, media::SampleTime first, MutableBytes content) {
+  const std::size_t stride = channels.size() * media::kSampleBytes;
+  const std::size_t frames = content.size() / stride;
+  const media::SampleSpan span{first, first + static_cast<std::int64_t>(frames)};
+  std::uint8_t* bytes = content.data();
+  for (const std::size_t channel : channels) {
+    SoundRing& ring = inputs_.ring(channel);
+    if (has_reached(channel, {first, span.until + kSamplesAhead})) {
+      ring.prefetch(span.until + (kSamplesAhead - 1));
+    } else if (!has_reached(channel, span)) {
+      return false;
+    }
+    if (!ring.peek(first, bytes, stride, frames)) return false;
+    bytes += media::kSampleBytes;
+  }
+  return true;
 }
 
 void CardBridge::exchange(TrueTime now, Duration ahead, std::size_t frames, std::span<const float* const> in,
@@ -115,54 +139,61 @@ void CardBridge::exchange(TrueTime now, Duration ahead, std::size_t frames, std:
 
 // Each direction aims at where the period ends, so neither gathers an error.
 void CardBridge::record(std::span<const float* const> in, std::size_t frames) {
-  for (std::size_t channel = 0; channel < in.size(); ++channel) join(*inputs_[channel]);
+  for (std::size_t channel = 0; channel < in.size(); ++channel) inputs_.join(channel, starts_);
   const double step = (static_cast<double>(frames) - from_card_.position()) /
                       (static_cast<double>(pace_.position() - recorded_until_) + pace_.fraction());
+  std::array<float, Resampler::kMostOut> samples{};
+  std::array<std::uint32_t, Resampler::kMostOut> levels{};
   for (std::size_t done = 0; done < frames;) {
     const Resampler::Pass pass = from_card_.plan(step, frames - done, Resampler::kMostOut);
     for (std::size_t channel = 0; channel < in.size(); ++channel) {
-      Channel& input = *inputs_[channel];
-      std::array<float, Resampler::kMostOut> samples;
-      from_card_.run(input.history, in[channel] + done, samples.data());
-      std::int64_t next = recorded_until_.n - input.delay_in_use;
-      // After a jump back, what has been delivered stays as it is, since one lane may have sent it already.
-      const std::int64_t overlap = input.filled_until - next;
-      if (overlap > kLongestOverlap || overlap < -(1 << kInputRingBits)) {
-        input.filled_from = next;
-      } else if (overlap >= std::int64_t(pass.written)) {
-        continue;
-      }
-      const std::size_t kept = overlap > 0 && overlap <= kLongestOverlap ? overlap : 0;
-      next += std::int64_t(kept);
-      for (const float sample : std::span(samples).first(pass.written).subspan(kept))
-        input.ring.put({next++}, level_of(sample));
-      input.filled_until.store(next, std::memory_order_release);
+      if (const std::size_t later = channel + kChannelsAhead; later < in.size())
+        inputs_.ring(later).prefetch(recorded_until_ - inputs_.delay_in_use(later), std::int64_t(pass.written) + 16);
+      from_card_.run(inputs_.own(channel).history, in[channel] + done, samples.data());
+      to_levels(samples.data(), levels.data(), pass.written);
+      deliver(channel, recorded_until_ - inputs_.delay_in_use(channel), std::span(levels).first(pass.written));
     }
     recorded_until_.n += static_cast<std::int64_t>(pass.written);
     done += pass.read;
   }
 }
 
+// After a jump back, what has been delivered stays as it is, since one lane may have sent it already.
+void CardBridge::deliver(std::size_t channel, media::SampleTime first, std::span<const std::uint32_t> levels) {
+  Filled& filled = filled_[channel];
+  const std::int64_t overlap = filled.until - first.n;
+  const bool is_afresh = overlap > kLongestOverlap || overlap < -(1 << kInputRingBits);
+  if (is_afresh) filled.from = first.n;
+  const std::int64_t kept = is_afresh ? 0 : std::max<std::int64_t>(overlap, 0);
+  if (kept > std::ssize(levels)) return;
+  inputs_.ring(channel).put(first + kept, levels.subspan(kept));
+  filled.until.store(first.n + std::ssize(levels), std::memory_order_release);
+}
+
 void CardBridge::play(std::span<float* const> out, std::size_t frames) {
   for (std::size_t channel = 0; channel < out.size(); ++channel) {
-    if (join(*outputs_[channel])) levels_.jump(channel, outputs_[channel]->level);
+    if (outputs_.join(channel, starts_)) levels_.jump(channel, outputs_.own(channel).level);
   }
   const std::int64_t muted_until = muted_until_;  // before its start, which set_muted() writes first
   const std::int64_t muted_from = muted_from_;
   const double step =
       (static_cast<double>(pace_.position().n - taken_until_) + pace_.fraction() - to_card_.position()) /
       static_cast<double>(frames);
+  std::array<std::int32_t, Resampler::kMostIn> levels{};
+  std::array<float, Resampler::kMostIn> samples{};
   for (std::size_t done = 0; done < frames;) {
     const Resampler::Pass pass = to_card_.plan(step, Resampler::kMostIn, frames - done);
     // The horizon moves before the rings are read: see publish_outputs().
     const std::int64_t first = taken_until_.fetch_add(static_cast<std::int64_t>(pass.read));
     for (std::size_t channel = 0; channel < out.size(); ++channel) {
-      Channel& output = *outputs_[channel];
-      std::array<float, Resampler::kMostIn> samples;
+      if (const std::size_t later = channel + kChannelsAhead; later < out.size())
+        outputs_.ring(later).prefetch({first + output_delay(later)}, std::int64_t(pass.read) + 16);
+      CardChannels::Own& output = outputs_.own(channel);
       const std::span taken = std::span(samples).first(pass.read);
-      const std::int64_t from = first + output.delay_in_use;
-      std::int64_t next = from;
-      for (float& sample : taken) sample = static_cast<float>(output.ring.take({next++}).value_or(0)) / kFullScale;
+      const std::int64_t from = first + output_delay(channel);
+      const std::int64_t next = from + std::ssize(taken);
+      outputs_.ring(channel).take({from}, std::span(levels).first(pass.read));
+      to_samples(levels.data(), samples.data(), pass.read);
       levels_.update(channel, output.level);
       output.level.stage.process(taken);
       // After the stage, which adds any tone.
@@ -185,7 +216,7 @@ std::optional<media::SampleSpan> CardBridge::take_outage(media::SampleTime now) 
   media::SampleTime& told = outages_told_until_ ? *outages_told_until_ : outages_told_until_.emplace(now);
   // A card that is later than this does not catch up, but jumps.
   const media::SampleTime due = now - media::samples_in(period_time() + 2 * kMostLag);
-  const std::int64_t delay = outputs_[0]->delay_in_use;
+  const std::int64_t delay = output_delay(0);
   const media::SampleSpan overdue{horizon(0) < due ? media::SampleTime{given_until_ + delay} : due, due};
   for (bool more = true; more;) {
     media::SampleSpan span;
@@ -208,13 +239,6 @@ void CardBridge::drop_missed(media::SampleTime now) {
       if (output(channel).peek(sample)) output(channel).take(sample);
     }
   }
-}
-
-bool CardBridge::join(Channel& channel) const {
-  channel.delay_in_use.store(channel.delay, std::memory_order_relaxed);
-  if (std::exchange(channel.begun_in, starts_) == starts_) return false;
-  std::ranges::fill(channel.history, 0);
-  return true;
 }
 
 void CardBridge::restart() {

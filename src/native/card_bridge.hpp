@@ -8,10 +8,8 @@
 #include <span>
 #include <vector>
 
-#include "native/card_levels.hpp"
+#include "native/card_channels.hpp"
 #include "native/card_pace.hpp"
-#include "native/resampler.hpp"
-#include "native/sound_ring.hpp"
 
 namespace corvane::native {
 
@@ -19,15 +17,15 @@ namespace corvane::native {
 /// change_card() and drop_missed() are safe in real time.
 class CardBridge {
  public:
-  static constexpr std::size_t kMostChannels = 4096;  ///< each way
+  static constexpr std::size_t kMostChannels = CardChannels::kMost;  ///< each way
 
   CardBridge(double card_rate, std::size_t period, std::size_t inputs, std::size_t outputs);
 
   /// From one thread, while the others run. The channel joins in at the first exchange() that has a buffer for it.
   void add_input();
   void add_output();
-  std::size_t inputs() const { return input_count_; }
-  std::size_t outputs() const { return output_count_; }
+  std::size_t inputs() const { return inputs_.size(); }
+  std::size_t outputs() const { return outputs_.size(); }
 
   /// From that same thread, while nothing calls exchange(). The rings keep what they hold.
   void change_card(double card_rate, std::size_t period);
@@ -66,31 +64,35 @@ class CardBridge {
 
   /// Empty unless the card has delivered that sample. Both lanes may ask for the same one.
   std::optional<std::int32_t> captured(std::size_t channel, media::SampleTime sample) {
-    Channel& input = *inputs_[channel];
-    return sample.n < input.filled_until && sample.n >= input.filled_from ? input.ring.peek(sample) : std::nullopt;
+    return has_reached(channel, {sample, sample + 1}) ? inputs_.ring(channel).peek(sample) : std::nullopt;
   }
 
-  /// Whether the card has yet to reach `end` on this input.
-  bool is_short_of(std::size_t channel, media::SampleTime end) const { return inputs_[channel]->filled_until < end.n; }
+  /// The same for a packet's L24 of these inputs. False, with any `content`, unless it has delivered all of that.
+  bool capture_whole(std::span<const std::size_t> channels, media::SampleTime first, MutableBytes content);
 
-  SoundRing& output(std::size_t channel) { return outputs_[channel]->ring; }
+  /// Whether the card has yet to reach `end` on this input.
+  bool is_short_of(std::size_t channel, media::SampleTime end) const { return filled_[channel].until < end.n; }
+
+  SoundRing& output(std::size_t channel) { return outputs_.ring(channel); }
 
   /// In samples of show time: how long before its period began an input's first frame was at the socket, and how long
   /// after that an output's will be. From any thread. A change drops or adds samples on that channel.
-  void set_input_delay(std::size_t channel, std::int64_t samples) {
-    inputs_[channel]->delay.store(samples, std::memory_order_relaxed);
-  }
-  void set_output_delay(std::size_t channel, std::int64_t samples) {
-    outputs_[channel]->delay.store(samples, std::memory_order_relaxed);
-  }
+  void set_input_delay(std::size_t channel, std::int64_t samples) { inputs_.set_delay(channel, samples); }
+  void set_output_delay(std::size_t channel, std::int64_t samples) { outputs_.set_delay(channel, samples); }
+
+  /// Of those of `channels` that it has: the input with the longest delay.
+  std::optional<std::size_t> slowest_input(std::span<const std::size_t> channels) const;
 
   /// How long after its time an input's sample can have to wait for the period that delivers it, and how long before
   /// its time an output's can be taken.
   Duration input_wait(std::size_t channel) const;
   Duration output_lead(std::size_t channel) const;
 
-  /// Whether an input's samples before `end` are still to come, from a card that at `now` is not yet too late for them.
-  bool is_awaited(std::size_t channel, media::SampleTime end, TrueTime now) const;
+  /// Whether any of these inputs' samples before `end` are still to come.
+  bool is_undelivered(std::span<const std::size_t> channels, media::SampleTime end) const;
+
+  /// Whether the card is so late that it will jump over those.
+  bool is_overdue(TrueTime now) const;
 
   TrueTime next_period() const { return next_period_; }
   double card_rate() const { return card_rate_; }
@@ -99,7 +101,11 @@ class CardBridge {
   Duration period_time() const { return from_seconds(static_cast<double>(period_) / card_rate_); }
 
   /// The first sample of this output that the card has not yet been given.
-  media::SampleTime horizon(std::size_t channel) const { return {taken_until_ + outputs_[channel]->delay_in_use}; }
+  media::SampleTime horizon(std::size_t channel) const { return horizon() + output_delay(channel); }
+
+  /// The same for an output with no delay, and the delay by which an output's is later.
+  media::SampleTime horizon() const { return {taken_until_}; }
+  std::int64_t output_delay(std::size_t channel) const { return outputs_.delay_in_use(channel); }
 
   /// After writing to outputs' rings. The card is then sure to get what is not before their horizon().
   void publish_outputs() { taken_until_.fetch_add(0); }
@@ -118,24 +124,18 @@ class CardBridge {
   std::uint64_t jumps() const { return jumps_; }
 
  private:
-  struct Channel {
-    explicit Channel(int ring_bits) : ring(ring_bits) {}
-
-    SoundRing ring;
-    Resampler::History history;
-    CardLevels::Output level;
-    std::uint64_t begun_in = 0;  ///< which of the bridge's starts it has joined
-    std::atomic<std::int64_t> delay = 0;
-    std::atomic<std::int64_t> delay_in_use = 0;  ///< as of this period
-    // Of an input. Outside this span its ring may hold sound from many laps ago.
-    std::atomic<std::int64_t> filled_from = 0;
-    std::atomic<std::int64_t> filled_until = 0;
+  /// Of an input. Outside this span its ring may hold sound from many laps ago.
+  struct Filled {
+    std::atomic<std::int64_t> from = 0;
+    std::atomic<std::int64_t> until = 0;
   };
 
+  bool has_reached(std::size_t channel, media::SampleSpan span) const {
+    return span.until.n <= filled_[channel].until && span.from.n >= filled_[channel].from;
+  }
+  void deliver(std::size_t channel, media::SampleTime first, std::span<const std::uint32_t> levels);
   void record(std::span<const float* const> in, std::size_t frames);
   void play(std::span<float* const> out, std::size_t frames);
-  /// True in its first period after a start or a jump.
-  bool join(Channel& channel) const;
   void restart();
   void choose_filters();
 
@@ -143,10 +143,9 @@ class CardBridge {
   Resampler from_card_;
   Resampler to_card_;
   std::atomic<Duration> lookahead_;  ///< of either
-  std::vector<std::unique_ptr<Channel>> inputs_{kMostChannels};
-  std::vector<std::unique_ptr<Channel>> outputs_{kMostChannels};
-  std::atomic<std::size_t> input_count_ = 0;
-  std::atomic<std::size_t> output_count_ = 0;
+  CardChannels inputs_;
+  CardChannels outputs_;
+  std::vector<Filled> filled_{kMostChannels};
   CardLevels levels_{kMostChannels};
   CardPace pace_;
   media::SampleTime recorded_until_;           ///< for an input with no delay

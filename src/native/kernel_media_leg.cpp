@@ -82,6 +82,7 @@ Haul KernelMediaLeg::collect_socket(const UdpSocket& socket, Taker& taker) {
   system_clock_.compare();
   taker.begin_batch();
   for (const Stamped& stamped : batch) take_arrival(stamped, false, taker);
+  arrivals_.flush(taker);
   return {batch.size(), batch.size() == Inbox::kBatch};
 }
 
@@ -89,21 +90,29 @@ Haul KernelMediaLeg::collect_ring(PacketRing& ring, Taker& taker) {
   const std::size_t count = ring.waiting(kRingBatch);
   system_clock_.compare();
   taker.begin_batch();
-  for (std::size_t taken = 0; taken < count; ++taken, ring.pop()) {
-    auto [stamped, outgoing, is_query, segment_bytes] = ring.front();
-    if (is_query) {
-      has_query_ = true;
-      control_.raise();
-    } else if (segment_bytes == 0) {
-      take_arrival(stamped, outgoing, taker);
-    } else {
-      for (Bytes rest = stamped.datagram.payload; !rest.empty(); rest = rest.subspan(stamped.datagram.payload.size())) {
-        stamped.datagram.payload = rest.first(std::min(rest.size(), segment_bytes));
-        take_arrival(stamped, outgoing, taker);
-      }
-    }
+  for (std::size_t taken = 0; taken < count;) {
+    const std::size_t some = std::min(count - taken, ArrivalBatch::kMost);
+    for (std::size_t ahead = 0; ahead < some; ++ahead) take_entry(ring.at(ahead), taker);
+    arrivals_.flush(taker);
+    for (const std::size_t end = taken + some; taken < end; ++taken) ring.pop();
   }
   return {count, count == kRingBatch};
+}
+
+void KernelMediaLeg::take_entry(PacketRing::Entry entry, Taker& taker) {
+  auto& [stamped, outgoing, is_query, segment_bytes, is_long] = entry;
+  if (is_query) {
+    has_query_ = true;
+    control_.raise();
+  } else if (segment_bytes == 0) {
+    take_arrival(stamped, outgoing, taker);
+  } else {
+    for (Bytes rest = stamped.datagram.payload; !rest.empty(); rest = rest.subspan(stamped.datagram.payload.size())) {
+      stamped.datagram.payload = rest.first(std::min(rest.size(), segment_bytes));
+      take_arrival(stamped, outgoing, taker);
+    }
+  }
+  if (is_long) arrivals_.flush(taker);
 }
 
 void KernelMediaLeg::take_arrival(const Stamped& stamped, bool is_outgoing, Taker& taker) {
@@ -113,7 +122,7 @@ void KernelMediaLeg::take_arrival(const Stamped& stamped, bool is_outgoing, Take
   if (is_outgoing) has_heard_outgoing_.store(true, std::memory_order_relaxed);
   counts().frames_in.add(1);
   if (stamped.truncated || !wanted) return count_discard(stamped.truncated);
-  taker.arrived(leg_, stamped.datagram, system_clock_.translate(stamped.by_kernel).value_or(TrueTime::never()));
+  arrivals_.add(stamped.datagram, system_clock_.translate(stamped.by_kernel).value_or(TrueTime::never()), taker);
 }
 
 }  // namespace corvane::native

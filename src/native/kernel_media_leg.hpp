@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/published.hpp"
+#include "native/arrival_batch.hpp"
 #include "native/host_clock.hpp"
 #include "native/media_leg.hpp"
 #include "native/outbox.hpp"
@@ -57,9 +58,11 @@ class KernelMediaLeg final : public MediaLeg {
   Haul collect_ready(const pollfd& ready, Taker& taker);
   Haul collect_socket(const UdpSocket& socket, Taker& taker);
   Haul collect_ring(PacketRing& ring, Taker& taker);
+  void take_entry(PacketRing::Entry entry, Taker& taker);
   void take_arrival(const Stamped& stamped, bool is_outgoing, Taker& taker);
 
   Leg leg_;
+  ArrivalBatch arrivals_{leg_};
   WakeEvent& control_;
   StampClock system_clock_;
   TrueTime comparison_due_;

@@ -50,6 +50,7 @@ MediaLane::MediaLane(const Parts& parts, const ThreadRecords& records)
       status_recorder_(parts.show, parts.numbers, witness_, *this),
       pacer_(parts.show.latency, reader_of(parts)) {
   watched_.reserve(kMostWatched);
+  if (!records_.wants_packets()) converters_.omit_packets();
   records_.mark_progress(witness_.now());
 }
 

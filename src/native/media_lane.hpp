@@ -87,6 +87,7 @@ class MediaLane final : public platform::MediaThread,
   void count_discard(PortId port, platform::Discard why) override;
   TrueTime begin_batch() override;
   void arrived(Leg leg, const wire::Datagram& datagram, TrueTime at) override;
+  void foresee(std::span<const Bytes> payloads) override { task_->foresee(payloads); }
 
   NodeNetwork& network_;  ///< for control
   WakeEvent own_wake_;

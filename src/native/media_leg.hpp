@@ -38,6 +38,9 @@ class MediaLeg {
 
     /// `at` is never() when the stamp is missing.
     virtual void arrived(Leg leg, const wire::Datagram& datagram, TrueTime at) = 0;
+
+    /// See platform::MediaTask, and ArrivalBatch.
+    virtual void foresee(std::span<const Bytes> /*payloads*/) {}
   };
 
   /// About a tenth of a millisecond's work, so that a flood on one leg cannot keep the lane from the other.

@@ -142,11 +142,11 @@ MutableBytes PacketRing::read_long_frame() {
   return MutableBytes(long_frame_).first(message.msg_len).subspan(kVirtioHeaderBytes);
 }
 
-PacketRing::Entry PacketRing::front() {
+PacketRing::Entry PacketRing::at(std::size_t ahead) {
   for (std::size_t line = 1; line < kLinesAhead; ++line) {
-    __builtin_prefetch(reinterpret_cast<const char*>(&frame(kLookAhead)) + line * kLineBytes);
+    __builtin_prefetch(reinterpret_cast<const char*>(&frame(ahead + kLookAhead)) + line * kLineBytes);
   }
-  tpacket2_hdr& header = frame(0);
+  tpacket2_hdr& header = frame(ahead);
   auto* start = reinterpret_cast<std::uint8_t*>(&header);
   const MutableBytes bytes =
       header.tp_status & TP_STATUS_COPY ? read_long_frame() : MutableBytes(start + header.tp_mac, header.tp_snaplen);
@@ -165,7 +165,8 @@ PacketRing::Entry PacketRing::front() {
   return {{datagram.value_or(wire::Datagram{}), !datagram, {header.tp_sec, header.tp_nsec}},
           reinterpret_cast<const sockaddr_ll*>(start + TPACKET_ALIGN(sizeof header))->sll_pkttype == PACKET_OUTGOING,
           opened && opened->content == wire::Content::igmp,
-          datagram ? segment_bytes : 0u};
+          datagram ? segment_bytes : 0u,
+          (header.tp_status & TP_STATUS_COPY) != 0};
 }
 
 void PacketRing::pop() {

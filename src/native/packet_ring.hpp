@@ -39,13 +39,14 @@ class PacketRing {
     bool outgoing = false;
     bool is_query = false;
     std::size_t segment_bytes = 0;  ///< if the payload is a burst of datagrams that no card has cut up, as on a veth
+    bool is_long = false;           ///< it did not fit the ring, and its bytes last only until the next at()
   };
 
   /// How many have come, up to `most`.
   std::size_t waiting(std::size_t most) const;
 
-  /// The oldest. Its bytes last until pop().
-  Entry front();
+  /// One of those, counted from the oldest. Its bytes last until it is popped. Each must be asked for once, in order.
+  Entry at(std::size_t ahead);
   void pop();
 
   /// Or poll() would go on reporting that the interface once went down.

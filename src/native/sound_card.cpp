@@ -18,6 +18,9 @@ namespace {
 /// For the shortest packet and its transit.
 constexpr Duration kLeastNetworkTime = 250us;
 
+/// A lane fetches so much of an output's ring beyond the block that it writes.
+constexpr std::int64_t kSamplesAhead = 16;
+
 constexpr Duration kCheckInterval = 50ms;
 
 /// Between tries to open a card that has gone. A JACK client's threads have also ended by the first.
@@ -151,9 +154,7 @@ bool SoundCard::is_awaited(const Feeds& feeds, const media::Stream& stream, medi
   const auto found = feeds.inputs.find(stream.uid);
   if (!audio || found == feeds.inputs.end()) return false;
   const media::SampleTime end{(packet + 1) * audio->samples_per_packet};
-  return std::ranges::any_of(found->second, [&, now = machine_now()](std::size_t input) {
-    return input < bridge_.inputs() && bridge_.is_awaited(input, end, now);
-  });
+  return bridge_.is_undelivered(found->second, end) && !bridge_.is_overdue(machine_now());
 }
 
 std::uint64_t SoundCard::missing_channels(const Feeds& feeds, const media::Stream& stream) const {
@@ -187,6 +188,12 @@ bool SoundCard::capture(const Feeds& feeds, const media::Stream& stream, media::
   if (lacking > 0) has_lacked_input_ = true;
   if (lacking == audio->channels) return false;
   media::SampleTime stamp{packet * audio->samples_per_packet};
+  if (bridge_.capture_whole(found->second, stamp, content)) {
+    for (const std::size_t input : found->second) {
+      if (!has_begun_[input]) has_begun_[input] = true;
+    }
+    return true;
+  }
   // The card's thread may have stalled between two channels.
   bool is_whole = std::ranges::none_of(found->second, [&](std::size_t input) {
     return has_begun_[input] && bridge_.is_short_of(input, stamp + audio->samples_per_packet);
@@ -210,34 +217,49 @@ bool SoundCard::capture(const Feeds& feeds, const media::Stream& stream, media::
 
 Duration SoundCard::capture_delay(const Feeds& feeds, const media::Stream& stream) const {
   const auto found = feeds.inputs.find(stream.uid);
-  Duration longest{};
-  if (found == feeds.inputs.end()) return longest;
-  for (const std::size_t input : found->second) {
-    if (input < bridge_.inputs()) longest = std::max(longest, input_wait(input));
-  }
-  return longest;
+  const auto slowest = found == feeds.inputs.end() ? std::nullopt : bridge_.slowest_input(found->second);
+  return slowest ? input_wait(*slowest) : 0ns;
 }
 
 bool SoundCard::play(const media::Block& block) {
   const media::Route& route = block.route;
   const auto* format = std::get_if<media::AudioFormat>(&route.stream.format);
   if (!format) return true;
-  const std::size_t channels = route.channels;
-  if (route.output + channels > bridge_.outputs()) return false;
-  const auto is_late = [&] {
-    for (std::size_t channel = 0; channel < channels; ++channel) {
-      if (block.fire < bridge_.horizon(route.output + channel)) return true;
+  const media::RouteGroup::Member alone{route.output, route.channels, route.first_channel};
+  const std::span members = block.group != nullptr ? block.group->members : std::span(&alone, 1);
+  if (members.back().output + members.back().channels > bridge_.outputs()) return false;
+  std::int64_t least_delay = std::numeric_limits<std::int64_t>::max();
+  bool lacks_output = false;
+  for (const media::RouteGroup::Member& member : members) {
+    for (std::size_t output = member.output; output < member.output + member.channels; ++output) {
+      least_delay = std::min(least_delay, member.later_by - bridge_.output_delay(output));
+      lacks_output |= link_.goes_nowhere[output].load(std::memory_order_relaxed);
     }
-    return false;
-  };
-  if (is_late()) return false;
-  for (std::size_t channel = 0; channel < channels; ++channel)
-    bridge_.output(route.output + channel).put(block, channel);
+  }
+  const auto is_late = [&] { return block.fire + least_delay < bridge_.horizon(); };
+  if (is_late() || (lacks_output && block.group != nullptr)) return false;
+  if (block.precedence == media::Precedence::fallback) {
+    for (std::size_t channel = 0; channel < route.channels; ++channel)
+      bridge_.output(route.output + channel).put(block, channel);
+  } else {
+    write(members, block, format->channels * kSampleBytes);
+  }
   bridge_.publish_outputs();
-  if (is_late()) return false;
-  // The route's other channels still sound.
-  return std::ranges::none_of(std::span(link_.goes_nowhere).subspan(route.output, channels),
-                              [](bool it) { return it; });
+  // A route's other channels still sound.
+  return !is_late() && !lacks_output;
+}
+
+void SoundCard::write(std::span<const media::RouteGroup::Member> routes, const media::Block& block,
+                      std::size_t stride) {
+  const std::size_t frames = block.content.size() / stride;
+  for (const media::RouteGroup::Member& route : routes) {
+    const media::SampleTime fire = block.fire + route.later_by;
+    for (std::size_t channel = 0; channel < route.channels; ++channel) {
+      SoundRing& ring = bridge_.output(route.output + channel);
+      ring.prefetch(fire + static_cast<std::int64_t>(frames) + kSamplesAhead, static_cast<std::int64_t>(frames));
+      ring.put(fire, &block.content[(route.first_channel + channel) * kSampleBytes], stride, frames);
+    }
+  }
 }
 
 std::string SoundCard::description() const {

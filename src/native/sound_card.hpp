@@ -10,7 +10,7 @@
 #include "base/published.hpp"
 #include "base/result.hpp"
 #include "control/show/show_messages.hpp"
-#include "media/block.hpp"
+#include "media/route_group.hpp"
 #include "native/card_driver.hpp"
 #include "native/input_ports.hpp"
 #include "recording/converters.hpp"
@@ -100,6 +100,7 @@ class SoundCard {
                      const std::vector<std::string>& output_labels);
   Result<> start_driver(const WantedPorts& wanted, std::optional<Duration> must_fit_in);
   void run_driver(WantedPorts wanted, const std::stop_token& stop);
+  void write(std::span<const media::RouteGroup::Member> routes, const media::Block& block, std::size_t stride);
   void report_delays();
   Duration input_wait(std::size_t input) const { return bridge_.input_wait(input) + usual_callback_.load(); }
 
@@ -171,6 +172,8 @@ class CardConverters final : public platform::Converters {
         card_->may_be_out_of_step() && std::holds_alternative<media::AudioFormat>(block.route.stream.format);
     return card_->play(block) && rest_.play(marked);
   }
+
+  bool takes_groups() const override { return rest_.takes_groups(); }
 
   media::SampleTime set_muted(bool muted, media::SampleTime from) override {
     return rest_.set_muted(muted, card_ ? card_->set_muted(muted, from) : from);

@@ -24,6 +24,8 @@ class ThreadRecords final : public evidence::Sink {
     if (is_of_a_packet ? logs_packets_ : !probe_ || !std::holds_alternative<evidence::Tapped>(fact)) log_.write(record);
   }
 
+  bool wants_packets() const { return probe_ != nullptr || logs_packets_; }
+
   /// In every turn, so that the other threads' records are not held back for long.
   void mark_progress(TrueTime now, Duration interval = 5ms) {
     if (now < mark_due_) return;

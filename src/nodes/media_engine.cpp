@@ -150,9 +150,9 @@ ShowTime MediaEngine::send_due(Running& running, ShowTime now) {
         !sender.keeps_up(converters_.read_clock().value_or(now) + head_start, capture_delay))
       continue;
     if (const auto first = sender.take_first_of_skip()) [[unlikely]]
-      running.sending.send(*first, sender.tell(player_.clock().renumbering()), platform_);
+      batch_.send(running.sending, *first, sender.tell(player_.clock().renumbering()));
     media::Meter* meter = meters_inputs_.get() ? running.meter.get() : nullptr;
-    if (running.sending.send(*packet, sender.tell(player_.clock().renumbering()), platform_, meter)) {
+    if (batch_.send(running.sending, *packet, sender.tell(player_.clock().renumbering()), meter)) {
       sender.sent();
     } else if (converters_.has_lost_capture()) {
       sender.leave_out();
@@ -162,7 +162,7 @@ ShowTime MediaEngine::send_due(Running& running, ShowTime now) {
     if (!sender.info().is_first) batch_.add(running.progress, *packet);
   }
   while (const auto packet = sender.take_skipped(now)) {
-    running.sending.send(*packet, sender.tell(player_.clock().renumbering()), platform_);
+    batch_.send(running.sending, *packet, sender.tell(player_.clock().renumbering()));
     batch_.add(nullptr, *packet);
   }
   if (threads_ == media::Threads::one || !running.sending.goes_in_bursts()) return sender.next_time() + delay;

@@ -22,6 +22,7 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
 
   void begin_turn(LocalTime now) override;
   void on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) override;
+  void foresee(std::span<const Bytes> payloads) override { player_.foresee(payloads); }
   LocalTime run() override;
   Duration take_least_margin() override { return std::exchange(least_margin_, Duration::max()); }
 
@@ -65,6 +66,7 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
   ShowTime send_due(Running& running, ShowTime now);
 
   media::HandOver play(media::Block block) override;
+  bool takes_groups() const override { return converters_.takes_groups(); }
   bool admits(const media::Stream& stream, Leg leg, wire::Ipv4 address, std::optional<std::uint32_t> tag) override {
     return source_keys_.admit(stream, leg, address, tag);
   }

@@ -4,6 +4,7 @@
 #include <boost/container/static_vector.hpp>
 #include <memory>
 #include <optional>
+#include <utility>
 
 #include "base/relaxed.hpp"
 #include "base/shared.hpp"
@@ -23,23 +24,6 @@ struct Sending {
     const media::Cadence& cadence = sender.packetiser().cadence();
     return cadence.is_video() && cadence.packets_per_second() >= 50'000;
   }
-
-  /// Captures a packet and sends it on both legs. False if it could not be captured. Safe in real time.
-  bool send(media::PacketNumber packet, const media::Renumbering& renumbering, platform::MediaPlatform& platform,
-            media::Meter* meter = nullptr) const {
-    std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer;
-    const media::Packetiser::Blank blank = sender.packetiser().begin(packet, buffer, renumbering, sender.info());
-    if (!platform.converters().capture(sender.stream(), packet, blank.content)) return false;
-    if (meter != nullptr) [[unlikely]]
-      meter->measure_input(blank.content);
-    sender.sign(packet, MutableBytes(buffer).first(blank.packet.size()));
-    for (const Leg leg : kLegs) {
-      const wire::Endpoint group = sender.stream().flows[leg].group;
-      const wire::Datagram datagram{{.port = port.value_or(group.port)}, group, dscp, blank.packet};
-      goes_in_bursts() ? platform.send_in_burst(leg, datagram) : platform.send(leg, datagram);
-    }
-    return true;
-  }
 };
 
 /// How far the two lanes have got with a stream.
@@ -49,13 +33,19 @@ struct SentPackets {
 };
 using SendProgress = std::shared_ptr<SentPackets>;
 
-/// Tells the other lane of packets only once they have left, since this lane may stall while they wait in its platform.
+/// Tags a lane's packets several at a time. It tells the other lane of packets only once they have left, since this
+/// lane may stall while they wait. Safe in real time.
 class SendBatch {
  public:
   explicit SendBatch(platform::MediaPlatform& platform) : platform_(platform) {}
 
   /// When a full batch last left. A lane that is this busy has not stalled, though its other streams are overdue.
   const Relaxed<ShowTime>& last_full() const { return last_full_; }
+
+  /// Captures a packet, which leaves on both legs by the next flush(). False if it could not be captured. `sending`
+  /// must last until then.
+  bool send(const Sending& sending, media::PacketNumber packet, const media::Renumbering& renumbering,
+            media::Meter* meter = nullptr);
 
   /// `packet` has been sent or left out. `progress` may be null, and must last until flush().
   void add(const SendProgress& progress, media::PacketNumber packet) {
@@ -65,21 +55,19 @@ class SendBatch {
     if (progress) last_full_.set(platform_.converters().read_clock().value_or(ShowTime{}));
   }
 
-  void flush() {
-    if (waiting_.empty()) return;
-    platform_.flush();
-    for (const auto& [progress, next] : waiting_) {
-      if (progress != nullptr) progress->raise_to(next);
-    }
-    waiting_.clear();
-  }
+  void flush();
 
  private:
   static constexpr std::size_t kMostPackets = 16;
 
+  void pass_on();
+
   platform::MediaPlatform& platform_;
+  boost::container::static_vector<media::Untagged, media::kTagBatch> captured_;
+  std::array<const Sending*, media::kTagBatch> senders_{};
   Relaxed<ShowTime> last_full_;
   boost::container::static_vector<std::pair<Shared<media::PacketNumber>*, media::PacketNumber>, kMostPackets> waiting_;
+  std::array<std::array<std::uint8_t, wire::kMaxDatagramPayload>, media::kTagBatch> buffers_;
 };
 
 }  // namespace corvane::nodes

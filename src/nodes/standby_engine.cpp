@@ -56,14 +56,14 @@ void StandbyEngine::send_overdue(const Stream& stream, ShowTime now) {
   if (!platform_.converters().has_source(sender.stream())) return;
   renumbering.was_at_start = false;
   if (const media::PacketNumber in_time = sender.first_in_time(packet, now); in_time > packet) {
-    if (const auto first = sender.goes_first(packet, in_time, now)) stream.sending.send(*first, renumbering, platform_);
+    if (const auto first = sender.goes_first(packet, in_time, now)) batch_.send(stream.sending, *first, renumbering);
     packet = in_time;
     stream.progress->skipped_until.raise_to(packet);
   }
   const ShowTime until = std::min(overdue - platform_.converters().capture_delay(sender.stream()),
                                   cadence.send_time(packet) + 2 * std::max<Duration>(interval(), 1ms));
   while (cadence.send_time(packet) <= until) {
-    if (!stream.sending.send(packet, renumbering, platform_) && !platform_.converters().has_lost_capture()) return;
+    if (!batch_.send(stream.sending, packet, renumbering) && !platform_.converters().has_lost_capture()) return;
     has_covered_ = true;
     batch_.add(stream.progress, packet);
     packet = std::max(packet + 1, stream.progress->next.get());

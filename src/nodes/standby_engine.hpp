@@ -24,6 +24,7 @@ class StandbyEngine final : public platform::MediaTask, private media::StandbyPl
 
   void begin_turn(LocalTime now) override { player_.move_to(now); }
   void on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) override;
+  void foresee(std::span<const Bytes> payloads) override { player_.foresee(payloads); }
   LocalTime run() override;
 
   // For control.

@@ -63,6 +63,9 @@ class Converters {
   /// Writes into the outputs' ring, in any order. False when the block's time has come already: it is not played.
   virtual bool play(const media::Block& block) = 0;
 
+  /// Whether play() may be given a block for a whole media::RouteGroup. It never changes, and is safe on any thread.
+  virtual bool takes_groups() const { return false; }
+
   /// While they are muted, the outputs do not fire what they have been given. Returns the sample on which that changes:
   /// `from`, unless a sound card has already taken it.
   virtual media::SampleTime set_muted(bool /*muted*/, media::SampleTime from) { return from; }

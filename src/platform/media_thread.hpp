@@ -1,6 +1,7 @@
 // What a device's media engine is given, and the thread that a world may give it to run on.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "platform/converters.hpp"
@@ -39,6 +40,10 @@ class MediaTask {
 
   virtual void begin_turn(LocalTime now) = 0;
   virtual void on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) = 0;
+
+  /// The payloads of the datagrams that come next, in order, so that it may work on several at once. They and the list
+  /// must stay as they are until the next call, which is an empty one at the latest when the last has been given.
+  virtual void foresee(std::span<const Bytes> /*payloads*/) {}
 
   /// Says when it next needs a turn.
   virtual LocalTime run() = 0;

@@ -7,6 +7,7 @@
 #include "base/assert.hpp"
 #include "media/claims.hpp"
 #include "media/packetiser.hpp"
+#include "media/route_group.hpp"
 
 namespace corvane::recording {
 namespace {
@@ -64,42 +65,62 @@ void Converters::note_test_signal(StreamId stream, TrueTime at) {
 }
 
 bool Converters::capture(const media::Stream& sent, media::PacketNumber packet, MutableBytes content) {
-  const StreamId stream = numbers_.of(sent);
   const media::Cadence cadence(sent.format);
   const WordClock::Tick now = clock_.tick();
   const Duration age = now.reading + cadence.head_start(now.renumbering) - cadence.send_time(packet);
   if (age < 0ns || age > cadence.deadline(0, kCaptureBuffer) - ShowTime{}) return false;
 
+  const StreamId stream = known_ || records_packets_ ? numbers_.of(sent) : 0;
   if (known_ && !content.empty()) {
     known_->render(meant_by(stream), sent.format, packet, cadence.stamp(packet), content);
     if (media::is_foreign(stream)) note_test_signal(stream, now.at);
   } else {
     std::ranges::fill(content, 0);
   }
-  evidence_.write({now.at, evidence::Captured{stream, packet}});
+  if (records_packets_) evidence_.write({now.at, evidence::Captured{stream, packet}});
   return true;
 }
 
+Outcome Converters::judge(const media::Block& block, StreamId stream) {
+  if (media::is_foreign(stream)) return Outcome::foreign;
+  if (!known_) return Outcome::unchecked;
+  return is_intact(block, stream) ? Outcome::intact : Outcome::wrong;
+}
+
 bool Converters::play(const media::Block& block) {
-  const StreamId stream = numbers_.of(block.route.stream);
-  const Outcome content = media::is_foreign(stream)  ? Outcome::foreign
-                          : !known_                  ? Outcome::unchecked
-                          : is_intact(block, stream) ? Outcome::intact
-                                                     : Outcome::wrong;
+  const bool is_recorded = records_packets_ || tapped_;
+  const StreamId stream = is_recorded ? numbers_.of(block.route.stream) : 0;
+  const Outcome content = is_recorded ? judge(block, stream) : Outcome::unchecked;
   const WordClock::Tick now = clock_.tick();
   const bool in_time = now.reading < block.fire_time();
+  if (block.group != nullptr && !in_time) return false;  // its routes with longer delays may still be in time
   using Fate = media::Claims::Fate;
   if (block.claims && !block.claims->claim(block.packet, in_time ? Fate::played : Fate::missed)) return false;
+  if (!is_recorded) return in_time;
   const Outcome outcome = in_time ? content : Outcome::late;
 
   if (const auto* audio = std::get_if<media::AudioFormat>(&block.route.stream.format)) {
-    evidence_.write({now.at, played(block, stream, *audio, outcome, now.reading)});
-    if (tapped_ && in_time) tap_audio(block, *audio, now.at);
+    const evidence::Played record = played(block, stream, *audio, outcome, now.reading);
+    block.group != nullptr ? record_group(block, record, now.at) : evidence_.write({now.at, record});
+    const auto tap = [&](const media::Block& own) { tap_audio(own, *audio, now.at); };
+    if (tapped_ && in_time) block.group != nullptr ? block.group->for_each_block(block, tap) : tap(block);
   } else {
     evidence_.write({now.at, shown(block, stream, outcome)});
     if (tapped_ && in_time) tap_video(block, std::get<media::VideoFormat>(block.route.stream.format), now.at);
   }
   return in_time;
+}
+
+// Evidence is of routes, however they were handed over.
+void Converters::record_group(const media::Block& block, evidence::Played played, TrueTime at) {
+  for (const media::RouteGroup::Member& member : block.group->members) {
+    played.output = member.output;
+    played.channels = member.channels;
+    played.first_channel = member.first_channel;
+    played.fire = block.fire + member.later_by;
+    played.delay_samples = block.route.delay_samples + member.later_by;
+    evidence_.write({at, played});
+  }
 }
 
 media::SampleTime Converters::set_muted(bool muted, media::SampleTime from) {

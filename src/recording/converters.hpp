@@ -35,10 +35,14 @@ class Converters final : public platform::Converters {
 
   bool capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) override;
   bool play(const media::Block& block) override;
+  bool takes_groups() const override { return true; }
   media::SampleTime set_muted(bool muted, media::SampleTime from) override;
   void set_level(media::OutputId output, media::OutputLevel level, bool is_ramped) override;
   void set_tone(media::OutputId output, const media::Tone& tone) override;
   std::optional<ShowTime> read_clock() override { return clock_.tick().reading; }
+
+  /// For a sink that reads no record of a packet. Before the first.
+  void omit_packets() { records_packets_ = false; }
 
   /// While the node goes by a file alone, its inputs and outputs are for the streams that the file's author meant.
   void set_meanings(std::vector<show::Meaning> meanings) { meanings_ = std::move(meanings); }
@@ -46,6 +50,8 @@ class Converters final : public platform::Converters {
  private:
   StreamId meant_by(StreamId stream) const;
   void note_test_signal(StreamId stream, TrueTime at);
+  evidence::Outcome judge(const media::Block& block, StreamId stream);
+  void record_group(const media::Block& block, evidence::Played played, TrueTime at);
   bool is_intact(const media::Block& block, StreamId stream);
   void tap_audio(const media::Block& block, const media::AudioFormat& format, TrueTime at);
   void tap_video(const media::Block& block, const media::VideoFormat& format, TrueTime at);
@@ -55,6 +61,7 @@ class Converters final : public platform::Converters {
   WordClock& clock_;
   evidence::Sink& evidence_;
   bool tapped_;
+  bool records_packets_ = true;
   bool muted_ = false;
   std::vector<media::OutputLevel> levels_;
   std::vector<show::Meaning> meanings_;

@@ -193,6 +193,12 @@ class ReceiverBench : private ReceiverActions, private PlayerActions {
   HandOver play(Block block) override {
     if (muted) return HandOver::muted;
     if (now >= time_of(block.fire)) return HandOver::too_late;
+    const auto take = [this](const Block& own) { note_handed(own); };
+    block.group != nullptr ? block.group->for_each_block(block, take) : take(block);
+    return HandOver::played;
+  }
+  bool takes_groups() const override { return true; }
+  void note_handed(const Block& block) {
     handed.push_back({block.route,
                       block.packet,
                       block.stamp,
@@ -201,7 +207,6 @@ class ReceiverBench : private ReceiverActions, private PlayerActions {
                       block.displacement.lag,
                       block.unlocked,
                       block.precedence});
-    return HandOver::played;
   }
 
   std::multimap<ShowTime, Arrival> arrivals_;

@@ -328,9 +328,11 @@ TEST(AnInputsNextSamples, AreAwaitedOnlyUntilTheCardIsTooLateToBringThem) {
   Card card(48'000, 0);
   card.run(1s);
   const TrueTime now = TrueTime{} + 1s;
-  EXPECT_FALSE(card.bridge.is_awaited(0, card.carried, now));
-  EXPECT_TRUE(card.bridge.is_awaited(0, card.carried + kPeriod, now + 5ms));
-  EXPECT_FALSE(card.bridge.is_awaited(0, card.carried + kPeriod, now + 20ms));
+  const std::array<std::size_t, 1> input{};
+  EXPECT_FALSE(card.bridge.is_undelivered(input, card.carried));
+  EXPECT_TRUE(card.bridge.is_undelivered(input, card.carried + kPeriod));
+  EXPECT_FALSE(card.bridge.is_overdue(now + 5ms));
+  EXPECT_TRUE(card.bridge.is_overdue(now + 20ms));
 }
 
 TEST(ASampleThatCameLate, IsNotHeardALapLater) {

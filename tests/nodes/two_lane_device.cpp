@@ -92,8 +92,7 @@ void TwoLaneDevice::deliver(platform::MediaTask& task, LocalTime at) const {
   }
 }
 
-// As a sound card's ring is written and then recorded, and a lane may stall anywhere in that.
-bool TwoLaneDevice::play(const media::Block& block) {
+void TwoLaneDevice::write(const media::Block& block) {
   const std::int64_t frames = std::ssize(block.content) / kFrameBytes;
   const int end = block.route.output + block.route.channels;
   for (std::int64_t frame = 0; frame < frames; ++frame) {
@@ -105,13 +104,25 @@ bool TwoLaneDevice::play(const media::Block& block) {
         fault_ = "a sample was overwritten";
     }
   }
+}
+
+// As a sound card's ring is written and then recorded, and a lane may stall anywhere in that.
+bool TwoLaneDevice::play(const media::Block& block) {
+  const auto for_each_route = [&block](const auto& visit) {
+    block.group != nullptr ? block.group->for_each_block(block, visit) : visit(block);
+  };
+  for_each_route([this](const media::Block& own) { write(own); });
   const bool in_time = sample() < block.fire;
+  if (block.group != nullptr && !in_time) return false;
   if (!block.claims->claim(block.packet, in_time ? media::Claims::Fate::played : media::Claims::Fate::missed))
     return false;
+  groups_played += block.group != nullptr ? 1 : 0;
   const std::scoped_lock lock(records_mutex_);
-  for (int output = block.route.output; output < end; ++output) {
-    if (!recorded_.emplace(output, block.fire).second) fault_ = "a block was played twice";
-  }
+  for_each_route([this](const media::Block& own) {
+    for (int output = own.route.output; output < own.route.output + own.route.channels; ++output) {
+      if (!recorded_.emplace(output, own.fire).second) fault_ = "a block was played twice";
+    }
+  });
   return in_time;
 }
 

@@ -56,9 +56,11 @@ class TwoLaneDevice final : media::ReceiverActions {
     Patch& patch =
         patches.emplace_back(Patch{sample() + media::samples_in(*lead) + static_cast<int>(random.below(48))});
     for (media::OutputId output = 0; output < kOutputs;) {
-      const auto channels = static_cast<std::uint16_t>(1 + random.below(kOutputs - output));
+      const auto channels = static_cast<std::uint16_t>(is_scattered ? 1 : 1 + random.below(kOutputs - output));
       const auto delay = static_cast<std::int32_t>(with_delays ? 130 * random.below(3) : 0);
       patch.routes.push_back({heard(static_cast<StreamId>(random.below(kStreams))), output, channels, output, delay});
+      if (is_scattered && patches.size() > 1 && random.chance(0.7))
+        patch.routes.back() = patches.end()[-2].routes[output];
       output += channels;
     }
     receiver.patch(patch.routes, patch.wanted);
@@ -70,6 +72,10 @@ class TwoLaneDevice final : media::ReceiverActions {
     std::vector<media::Route> routes{};
   };
   std::vector<Patch> patches;
+
+  /// Makes each route mono, and a patch change only some of them, so that streams have groups of routes that last.
+  bool is_scattered = false;
+  std::atomic<int> groups_played = 0;
 
   struct Verdict {
     std::string fault;  ///< the first, or empty
@@ -93,6 +99,7 @@ class TwoLaneDevice final : media::ReceiverActions {
   struct Lane final : QuietPlatform {
     explicit Lane(TwoLaneDevice& owner) : device(owner) {}
     bool play(const media::Block& block) override { return device.play(block); }
+    bool takes_groups() const override { return true; }
     void send(Leg leg, const wire::Datagram& datagram) override;
     void route_started(const media::Route& route, media::SampleTime from) override {
       device.starts_.emplace_back(from, route);
@@ -118,6 +125,7 @@ class TwoLaneDevice final : media::ReceiverActions {
   Bytes own_packet(StreamId id, media::PacketNumber packet, MutableBytes buffer) const;
   Bytes foreign_packet(StreamId id, media::PacketNumber packet, MutableBytes buffer) const;
   bool play(const media::Block& block);
+  void write(const media::Block& block);
   bool is_reported(int output, StreamId stream, media::SampleTime stamp) const;
   void judge_output(int output, Verdict& verdict) const;
   void join(const media::Stream& /*stream*/) override {}

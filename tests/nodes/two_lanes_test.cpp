@@ -97,6 +97,31 @@ TEST(SeededLanes, PlayNothingWrongAndCountEveryGapWhileBothAndControlStall) {
   EXPECT_GT(silent, 0);
 }
 
+TEST(SeededLanes, LoseNothingOfGroupedRoutesAndKeepEveryCueWhileEitherOneStalls) {
+  for (std::uint64_t seed = 0; seed < seeds(); ++seed) {
+    SCOPED_TRACE(seed);
+    TwoLaneDevice device(seed);
+    device.is_scattered = true;
+    if (seed % 5 < 2) device.share_one_ring();
+    run(device, seed, {.stalls_one_at_a_time = true, .lead = 2ms + 3ms * (seed % 3)});
+    const TwoLaneDevice::Verdict verdict = device.judge();
+    ASSERT_EQ(verdict.fault, "");
+    ASSERT_EQ(std::tuple(verdict.silent, verdict.gaps), std::tuple(0, 0));
+    for (const TwoLaneDevice::Patch& patch : device.patches) ASSERT_EQ(patch.stamp, patch.wanted);
+    ASSERT_GT(device.groups_played, 100);
+  }
+}
+
+TEST(SeededLanes, PlayNothingWrongOfGroupedRoutesAndCountEveryGapWhileBothAndControlStall) {
+  for (std::uint64_t seed = 0; seed < seeds(); ++seed) {
+    TwoLaneDevice device(seed);
+    device.is_scattered = true;
+    if (seed % 5 < 2) device.share_one_ring();
+    run(device, seed, {.with_delays = seed % 2 == 0, .lead = seed % 4 < 2 ? -2ms : 6ms});
+    ASSERT_EQ(device.judge().fault, "") << "seed " << seed;
+  }
+}
+
 TEST(AStandby, LeavesPacketsToARestingFirstLaneAndLooksAfterEverySecondRest) {
   platform::LaneSchedule schedule;
   EXPECT_TRUE(schedule.is_overdue(kNoon, false));
@@ -228,8 +253,10 @@ void run_on_threads(TwoLaneDevice& device) {
 }
 
 TEST(LanesOnThreads, PlayNothingWrongAndCountEveryGap) {
-  for (const std::optional<int> foreign : {std::optional<int>(), std::optional(35)}) {
+  for (const auto& [foreign, is_scattered] :
+       {std::pair<std::optional<int>, bool>{{}, false}, {{}, true}, {35, false}}) {
     TwoLaneDevice device(1, foreign);
+    device.is_scattered = is_scattered;
     run_on_threads(device);
     EXPECT_EQ(device.judge().fault, "");
   }

@@ -1,0 +1,48 @@
+#include "nodes/sending.hpp"
+
+namespace corvane::nodes {
+
+bool SendBatch::send(const Sending& sending, media::PacketNumber packet, const media::Renumbering& renumbering,
+                     media::Meter* meter) {
+  const media::Sender& sender = sending.sender;
+  if (!captured_.empty() && senders_[captured_.size() - 1] != &sending &&
+      senders_[0]->sender.tag_keys() != sender.tag_keys())
+    pass_on();
+  const MutableBytes buffer = buffers_[captured_.size()];
+  const media::Packetiser::Blank blank = sender.packetiser().begin(packet, buffer, renumbering, sender.info());
+  if (!platform_.converters().capture(sender.stream(), packet, blank.content)) return false;
+  if (meter != nullptr) [[unlikely]]
+    meter->measure_input(blank.content);
+  senders_[captured_.size()] = &sending;
+  captured_.push_back({buffer.first(blank.packet.size()), sender.packetiser().cadence().stamp(packet)});
+  if (captured_.size() == media::kTagBatch || sender.tag_keys().count == 0) pass_on();
+  return true;
+}
+
+void SendBatch::pass_on() {
+  if (const media::TagKeys& keys = senders_[0]->sender.tag_keys(); keys.count > 0)
+    media::write_tags(keys, {captured_.data(), captured_.size()});
+  for (std::size_t each = 0; each < captured_.size(); ++each) {
+    const Sending& sending = *senders_[each];
+    const bool is_of_a_burst = sending.goes_in_bursts();
+    for (const Leg leg : kLegs) {
+      const wire::Endpoint group = sending.sender.stream().flows[leg].group;
+      const wire::Datagram datagram{
+          {.port = sending.port.value_or(group.port)}, group, sending.dscp, captured_[each].bytes};
+      is_of_a_burst ? platform_.send_in_burst(leg, datagram) : platform_.send(leg, datagram);
+    }
+  }
+  captured_.clear();
+}
+
+void SendBatch::flush() {
+  if (waiting_.empty() && captured_.empty()) return;
+  if (!captured_.empty()) pass_on();
+  platform_.flush();
+  for (const auto& [progress, next] : waiting_) {
+    if (progress != nullptr) progress->raise_to(next);
+  }
+  waiting_.clear();
+}
+
+}  // namespace corvane::nodes
