@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <utility>
 
 #include "native/media_leg.hpp"
 
@@ -13,6 +14,8 @@ class ArrivalBatch {
   static constexpr std::size_t kMost = 16;
 
   explicit ArrivalBatch(Leg leg) : leg_(leg) {}
+
+  std::size_t size() const { return count_; }
 
   /// See MediaLeg::Taker::arrived(). The payload must last until flush().
   void add(const wire::Datagram& datagram, TrueTime at, MediaLeg::Taker& taker) {

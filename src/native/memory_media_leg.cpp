@@ -54,13 +54,14 @@ Haul MemoryMediaLeg::read(ports::FrameReader& reader, Taker& taker) {
   if (reader.is_empty()) return {};
   const std::uint64_t overruns_before = reader.overruns();
   const TrueTime now = taker.begin_batch();
-  wire::FrameBuffer buffer;
+  std::array<wire::FrameBuffer, ArrivalBatch::kMost> buffers;
   std::size_t taken = 0;
   for (; taken < kRingBatch; ++taken) {
-    const std::optional<ports::TimedFrame> arrival = reader.take(buffer, now);
+    const std::optional<ports::TimedFrame> arrival = reader.take(buffers[arrivals_.size()], now);
     if (!arrival) break;
     take_arrival(*arrival, taker);
   }
+  arrivals_.flush(taker);
   reader.commit();
   counts().frames_in.add(taken);
   overruns_.add(reader.overruns() - overruns_before);
@@ -72,7 +73,7 @@ void MemoryMediaLeg::take_arrival(const ports::TimedFrame& arrival, Taker& taker
   const std::optional<wire::Frame> frame = open_frame(arrival.bytes);
   if (!frame || frame->content != wire::Content::udp || !links.joins->cover(frame->datagram, links.address))
     return count_discard(!frame);
-  taker.arrived(leg_, frame->datagram, arrival.at);
+  arrivals_.add(frame->datagram, arrival.at, taker);
 }
 
 void MemoryMediaLeg::send(const wire::Datagram& datagram, bool /*is_of_a_burst*/) {

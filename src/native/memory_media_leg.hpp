@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "base/published.hpp"
-#include "native/media_leg.hpp"
+#include "native/arrival_batch.hpp"
 #include "native/stream_joins.hpp"
 #include "ports/memory_link.hpp"
 
@@ -18,7 +18,7 @@ class MemoryMediaLeg final : public MediaLeg {
     std::shared_ptr<const StreamJoins> joins;
   };
 
-  MemoryMediaLeg(Leg leg, bool is_standby) : leg_(leg), is_standby_(is_standby) {}
+  MemoryMediaLeg(Leg leg, bool is_standby) : arrivals_(leg), is_standby_(is_standby) {}
 
   // For control.
 
@@ -41,7 +41,7 @@ class MemoryMediaLeg final : public MediaLeg {
   Haul read(ports::FrameReader& reader, Taker& taker);
   void take_arrival(const ports::TimedFrame& arrival, Taker& taker);
 
-  Leg leg_;
+  ArrivalBatch arrivals_;
   bool is_standby_;
   bool has_armed_bell_ = false;
   std::optional<TrueTime> sent_at_;  ///< of the frames since the last flush()

@@ -1,0 +1,41 @@
+# Hand over packets, not routes
+
+**Problem.** A desk of 512 by 512 through JACK took 1.6 cores, and lost 13 to 58% of its packets. Each packet of 64 channels went to 64 routes.
+Each of those read the clock, claimed the packet, built a record that nothing read, and wrote its ring one sample at a time. The standby walked them all too.
+
+## What stands for the routes
+
+| Option | For | Against |
+|---|---|---|
+| Keep a block for each route, and only share the clock's reading | small | 4 million claims and blocks a second remain. In a trial it took 25 to 30% off the lane |
+| Merge a stream's routes into one route when a patch is compiled | one of everything | A later patch that moves one of them must split it, with no stop and no start in the evidence of the others |
+| A ring of frames for each stream, and the card's thread applies the patch | the lane only copies | The card's thread needs each route's first and last sample, its backup's precedence and its table, which the lanes decide. A third thread then shares the patch, and devices with no card gain nothing |
+| **A group for the packets that all routes play whole, and each route for the rest** | chosen. Gaps, cues and backups are judged by the same code as before | two levels of claims |
+
+A `RouteGroup` is made by control with each patch that changes a stream. The one before stays in use until that patch's stamp,
+so a cue that is posted early costs nothing, and only the packet that it cuts goes to each route.
+A converter plays a group on all its members or refuses it, and then claims and records nothing. So a late packet, a muted device and an output that the card lacks need no new rules.
+
+**Claims.** The stream has one claim for each packet: *played on every member*, or *left to the routes*. A route must leave the packet so before it claims it for itself.
+Then a gap and a group can never both win. The seeded scheduler and ThreadSanitizer run this with mono routes that outlast their patches.
+
+**What is not grouped:** a route with a backup, a route that was alone with its stream when it was patched, and a device whose outputs go to a program or a recorder.
+A stream with a route that plays in parts is not grouped while that route lasts.
+
+**Wrong guess:** that this would decide whether the festival's consoles fit. They have one whole route for each of about 90 streams, so their cost is all for each packet.
+
+## The card's rings
+
+Each channel kept its ring, and the lanes still apply the patch. The rings are now written and read in runs, fetched ahead, and set apart so that
+one sample of 512 rings does not fall in one place of the cache. What the lanes read for each packet is no longer in a cache line that the card's thread writes.
+A ring of frames across all outputs was considered and not built: outputs with different delays would each touch a line for every sample.
+
+## Vectors
+
+Highway compiles each loop once for each kind of processor, and chooses at run time. The tests run every kind that the machine has against plain loops and libsodium.
+
+- **The filter.** Each lane of a vector is an output. At unequal rates, neighbouring outputs' taps are not one sample apart, so each gets its taps shifted among a few more rows, with zeros.
+  One loop then serves every pair of rates.
+- **Tags.** Each lane is a packet, and packets may differ in length: a lane that has finished reads on in the longest, and its state is kept aside.
+  The words are loaded in pairs and interleaved, since gathers are slow on many processors.
+- A receiver cannot know which packets need their bodies hashed, since a later copy does not. So the first that does is hashed with the next seven that its leg has shown it.
