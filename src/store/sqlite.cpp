@@ -18,12 +18,16 @@ constexpr std::uintmax_t kLongestJournal = 4 << 20;
 constexpr char kSetUp[] = R"(
   PRAGMA locking_mode = EXCLUSIVE;
   PRAGMA journal_mode = WAL;
-  PRAGMA synchronous = FULL;
   PRAGMA wal_autocheckpoint = 0;
   BEGIN IMMEDIATE;
   CREATE TABLE IF NOT EXISTS record (key TEXT PRIMARY KEY, value BLOB NOT NULL);
   COMMIT;
 )";
+
+/// To set a new file up safely takes seven syncs in a row, and a plant that is starting would wait for them all. It has
+/// nothing to lose yet, so it is set up with none, and then synced whole.
+constexpr char kUnsynced[] = "PRAGMA synchronous = OFF";
+constexpr char kSynced[] = "PRAGMA synchronous = FULL";
 
 fs::path journal_of(const fs::path& file) { return file.string() + "-wal"; }
 
@@ -31,16 +35,37 @@ fs::path journal_of(const fs::path& file) { return file.string() + "-wal"; }
 class Database {
  public:
   int open(const fs::path& file) {
+    std::error_code error;
+    is_new_ = !fs::exists(file, error) && !error;
     sqlite3* handle = nullptr;
-    const int code = sqlite3_open(file.c_str(), &handle);
+    int code = sqlite3_open(file.c_str(), &handle);
+    close();
     handle_.reset(handle);
     if (code != SQLITE_OK) return code;
     // A corrupt file must be left as it was found.
     sqlite3_db_config(handle, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
-    return run(kSetUp);
+    code = run(is_new_ ? kUnsynced : kSynced);
+    return code == SQLITE_OK ? run(kSetUp) : code;
   }
 
-  void close() { handle_.reset(); }
+  bool is_new() const { return is_new_; }
+
+  /// Moves the journal into the file, and syncs that.
+  int checkpoint() {
+    int code = run(kSynced);
+    if (code == SQLITE_OK) code = run("PRAGMA wal_checkpoint(TRUNCATE)");
+    is_new_ &= code != SQLITE_OK;
+    return code;
+  }
+
+  /// Puts a new file safely on the disk. write() does that too, if it has not been done.
+  int settle() { return is_new_ ? checkpoint() : SQLITE_OK; }
+
+  void close() {
+    replace_.reset();
+    erase_.reset();
+    handle_.reset();
+  }
 
   int run(const char* sql) { return sqlite3_exec(handle_.get(), sql, nullptr, nullptr, nullptr); }
 
@@ -51,13 +76,15 @@ class Database {
     int code = SQLITE_OK;
     while ((code = sqlite3_step(rows.get())) == SQLITE_ROW) contents[text_in(rows, 0)] = blob_in(rows, 1);
     if (code != SQLITE_DONE) return code;
+    is_new_ |= contents.empty();  // the controller that made it may have been killed before it settled
     const Statement check = prepare("PRAGMA integrity_check(1)");
     if ((code = sqlite3_step(check.get())) != SQLITE_ROW) return code;
     return text_in(check, 0) == "ok" ? SQLITE_OK : SQLITE_CORRUPT;
   }
 
   int write(const Transaction& transaction) {
-    int code = run("BEGIN IMMEDIATE");
+    int code = settle();
+    if (code == SQLITE_OK) code = run("BEGIN IMMEDIATE");
     for (const auto& [key, value] : transaction) {
       if (code == SQLITE_OK) code = write(key, value);
     }
@@ -101,16 +128,23 @@ class Database {
   }
 
   int write(const std::string& key, const std::optional<Blob>& value) {
-    const Statement change =
-        prepare(value ? "REPLACE INTO record VALUES (?1, coalesce(?2, x''))" : "DELETE FROM record WHERE key = ?1");
+    Statement& change = value ? replace_ : erase_;
+    if (!change) {
+      change =
+          prepare(value ? "REPLACE INTO record VALUES (?1, coalesce(?2, x''))" : "DELETE FROM record WHERE key = ?1");
+    }
     if (!change) return sqlite3_errcode(handle_.get());
     sqlite3_bind_text64(change.get(), 1, key.data(), key.size(), SQLITE_STATIC, SQLITE_UTF8);
     if (value) sqlite3_bind_blob64(change.get(), 2, value->data(), value->size(), SQLITE_STATIC);
     const int code = sqlite3_step(change.get());
+    sqlite3_reset(change.get());
     return code == SQLITE_DONE ? SQLITE_OK : code;
   }
 
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> handle_{nullptr, sqlite3_close};
+  Statement replace_{nullptr, sqlite3_finalize};
+  Statement erase_{nullptr, sqlite3_finalize};
+  bool is_new_ = false;
 };
 
 bool is_corruption(int code) { return code == SQLITE_CORRUPT || code == SQLITE_NOTADB; }
@@ -130,6 +164,7 @@ class SqliteKeeper final : public Store::Keeper {
       }
       trim_journal();
       store.tell(platform::DiskOpened{std::move(contents)});
+      database_.settle();
       serve(store, stop);
     }
   }
@@ -145,7 +180,7 @@ class SqliteKeeper final : public Store::Keeper {
       code = database_.open(file_);
       if (code == SQLITE_OK) code = database_.write({contents.begin(), contents.end()});
     }
-    if (code != SQLITE_OK) return code;
+    if (code != SQLITE_OK || database_.is_new()) return code;
     // What a killed controller wrote may be only in the kernel's cache, and is about to be trusted.
     const Descriptor journal(::open(journal_of(file_).c_str(), O_RDONLY | O_CLOEXEC));
     return !journal || fsync(journal.number()) == 0 ? SQLITE_OK : SQLITE_IOERR;
@@ -201,7 +236,7 @@ class SqliteKeeper final : public Store::Keeper {
     std::error_code absent;
     if (fs::file_size(journal_of(file_), absent) > kLongestJournal ||
         fs::exists(file_.string() + migration::kBackupSuffix, absent))
-      database_.run("PRAGMA wal_checkpoint(TRUNCATE)");
+      database_.checkpoint();
   }
 
   platform::DiskFailed failure(int code) const {
@@ -226,7 +261,7 @@ void fold_journal(const fs::path& file) {
   if (!fs::is_regular_file(file, error)) return;
   Contents contents;
   if (Database database; database.open(file) == SQLITE_OK && database.read(contents) == SQLITE_OK)
-    database.run("PRAGMA wal_checkpoint(TRUNCATE)");
+    database.checkpoint();
 }
 
 Contents peek(const fs::path& file) {
