@@ -10,6 +10,10 @@
 namespace corvane::control {
 namespace {
 
+/// A plant's boxes start with its controller or soon after, and none can report before it has heard a beacon.
+constexpr Duration kPlantStarting = 3s;
+constexpr Duration kBeaconsAtStart = 100ms;
+
 constexpr char kRecordKey[] = "store";
 constexpr char kStandsBy[] = "another controller leads this plant from another store; stop one of the two";
 constexpr char kAwaitsCommand[] =
@@ -327,7 +331,9 @@ LocalTime Controller::greet() {
     key_server_.send(colleague, greeting_);
     if (rivals_ && !sends_beacons_) key_server_.send(colleague, beacon);
   }
-  return greet_at_ = now_() + kStatusReportInterval;
+  const BoxDirectory* boxes = sends_beacons_ && term_ ? &term_->show().boxes() : nullptr;
+  const bool calls_boxes = boxes && boxes->open_for(now_()) < kPlantStarting && !boxes->has_heard_all();
+  return greet_at_ = now_() + (calls_boxes ? kBeaconsAtStart : kStatusReportInterval);
 }
 
 Reply Controller::submit(const Request& request) {

@@ -59,7 +59,8 @@ class BoxDirectory {
   bool has_heard_all() const;
   /// The names of the keepers that this leader has never heard.
   std::vector<std::string> unheard_keepers() const;
-  bool has_just_opened(LocalTime now) const { return now - opened_ < kListening; }
+  Duration open_for(LocalTime now) const { return now - opened_; }
+  bool has_just_opened(LocalTime now) const { return open_for(now) < kListening; }
 
   /// Whether every box that is running has had time to report, since the first did.
   bool has_listened(LocalTime now) const {
