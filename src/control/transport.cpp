@@ -209,6 +209,22 @@ ControlTransport::Delivery ControlTransport::receive(Bytes datagram) {
   return delivery;
 }
 
+ControlTransport::Delivery ControlTransport::receive_once(Leg leg, Bytes datagram) {
+  Delivery delivery = receive(datagram);
+  if (!delivery.message) return delivery;
+  const Header header = Header::read(datagram.data());
+  const auto first = std::ranges::find_if(
+      first_copies_, [&](const FirstCopy& it) { return it.from == header.from && it.digest == header.digest; });
+  if (first == first_copies_.end()) {
+    std::shift_right(first_copies_.begin(), first_copies_.end(), 1);
+    first_copies_.front() = {leg, header.from, header.digest};
+  } else if (first->leg != leg) {
+    *first = {};
+    delivery.message.reset();
+  }
+  return delivery;
+}
+
 /// Forgets the oldest messages of the datagram's signer, and then those of the signers that have been silent longest.
 void ControlTransport::make_room(const Header& header) {
   std::vector<Assembly>& own = assemblies_[header.signer.holder].messages;

@@ -1,6 +1,7 @@
 // Carries messages of any size in datagrams, each authenticated with the key between one box and the controllers.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -77,6 +78,10 @@ class ControlTransport {
   /// with each copy of its last piece, so that it arrives by each leg as a short one does.
   Delivery receive(Bytes datagram);
 
+  /// The same, but a message that the other leg has just brought is authentic and empty. A box answers nearly all that
+  /// it hears, on both legs, so it would else send four datagrams for each.
+  Delivery receive_once(Leg leg, Bytes datagram);
+
  private:
   struct Header {
     Uid from = 0;
@@ -122,6 +127,13 @@ class ControlTransport {
     std::uint64_t last_piece = 0;  ///< its key in `by_last_piece_`
   };
 
+  /// A message that has come by one leg only.
+  struct FirstCopy {
+    Leg leg = Leg::red;
+    Uid from = 0;
+    std::uint64_t digest = 0;
+  };
+
   void send_piece(const Header& header, Bytes encoded, const Key& key, std::optional<Leg> only, bool is_bulk);
   void enqueue(Outgoing&& message);
   std::optional<Key> key_for(const Header& header) const;
@@ -140,6 +152,7 @@ class ControlTransport {
   std::map<std::uint64_t, Holder> by_last_piece_;
   std::uint64_t pieces_received_ = 0;
   std::size_t assembled_bytes_ = 0;
+  std::array<FirstCopy, 4> first_copies_{};  ///< the latest first
   bool paces_ = false;
   std::map<Uid, Queue> queues_;  ///< by recipient
   std::vector<Uid> busy_;        ///< the recipients whose queues are not empty

@@ -53,7 +53,7 @@ void ManagedHost::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime
     }
     if (is_beacon || control::ControlTransport::recipient_of(datagram.payload) == client_.address()) {
       stirred_ = true;
-      if (is_beacon ? on_beacon(leg, datagram, arrived) : client_.on_datagram(datagram.payload)) return;
+      if (is_beacon ? on_beacon(leg, datagram, arrived) : client_.on_datagram(leg, datagram.payload)) return;
       return platform_.reporter.discarded(port_of(leg), platform::Discard::malformed);
     }
   }

@@ -14,7 +14,7 @@ RouteKeeper::RouteKeeper(const RouteKeeperConfig& config, const platform::Platfo
       agent_(config.routing, platform.entropy, outlet_, *this, this) {}
 
 void RouteKeeper::on_datagram(Leg leg, const wire::Datagram& datagram) {
-  if (!agent_.on_datagram(datagram.payload)) reporter_.discarded(port_of(leg), platform::Discard::malformed);
+  if (!agent_.on_datagram(leg, datagram.payload)) reporter_.discarded(port_of(leg), platform::Discard::malformed);
 }
 
 LocalTime RouteKeeper::run(const timing::SampleClock& samples, const timing::ClockStatus& status,

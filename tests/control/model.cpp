@@ -192,9 +192,9 @@ void Model::Node::take_turn() {
     if (desk) {
       rejected += !desk->on_datagram(datagram.leg, datagram.bytes, arrived);
     } else if (ControlTransport::recipient_of(datagram.bytes) == box->address()) {
-      rejected += !box->on_datagram(datagram.bytes);
+      rejected += !box->on_datagram(datagram.leg, datagram.bytes);
     } else {
-      rejected += !agent->on_datagram(datagram.bytes);
+      rejected += !agent->on_datagram(datagram.leg, datagram.bytes);
     }
   }
   if (desk) {

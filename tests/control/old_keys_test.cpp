@@ -55,7 +55,7 @@ class OldKeys : public testing::Test {
   /// Carries the messages of the box's ShowClient.
   void serve(Host& box) {
     std::erase_if(host.sent, [&](const auto& it) {
-      return it.first == box.client->address() && box.client->on_datagram(it.second);
+      return it.first == box.client->address() && box.client->on_datagram(Leg::red, it.second);
     });
     if (std::exchange(box.is_committing, false)) box.client->on_committed();
     box.client->run(now);

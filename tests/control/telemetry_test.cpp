@@ -244,6 +244,23 @@ TEST_F(Telemetry, GapsThatAControllerTakesAreNeverSaved) {
   EXPECT_EQ(model.node(0).disk.past.size(), saves);
 }
 
+TEST_F(Telemetry, AControllerThatIsSlowToAnswerBringsNoMoreStatusesAndNoSaves) {
+  model.jitter = 25ms;
+  std::size_t saves = 0;
+  for (media::PacketNumber first = 0; first < 5000; first += 10) {
+    if (first == 1000) model.wiretap.clear();
+    if (first == 2000) saves = model.node(0).disk.past.size();
+    logbook().note_gap({.first = first, .packets = 10});
+    model.run_for(10ms);
+  }
+  // For 4 s on both legs: a Poll for each of its five reports a second, and for each regular one.
+  const auto is_poll = [](const Model::Datagram& it) { return it.to == 0; };
+  EXPECT_LE(std::ranges::count_if(overheard(), is_poll), 4 * 2 * 2 * (5 + 1));
+  EXPECT_LE(model.node(0).disk.past.size() - saves, 3 * (5 + 1));
+  model.run_for(1s);
+  EXPECT_EQ(gaps.back().first + gaps.back().packets, 5000);
+}
+
 TEST_F(Telemetry, AGapFromJustBeforeAPowerCutReachesAControllerThatWasAway) {
   model.controller().power_off();
   logbook().note_gap({.first = 10, .packets = 1});

@@ -26,6 +26,25 @@ TEST(ControlTransport, ALongMessageArrivesOnceByEachLegThoughItsPiecesAlternate)
   EXPECT_EQ(whole, (std::vector{false, false, true, true}));
 }
 
+TEST(ControlTransport, ABoxTakesEachSendingOnceThoughBothLegsBringIt) {
+  Cables cables;
+  ControlTransport sender(1, cables);
+  ControlTransport box(2, cables);
+  sender.send(2, Poll{.device = 1});
+  sender.send(2, Poll{.device = 2});
+  const auto takes = [&](Leg leg, std::size_t sent) {
+    const ControlTransport::Delivery delivery = box.receive_once(leg, cables.sent[sent]);
+    EXPECT_TRUE(delivery.authentic);
+    return delivery.message.has_value();
+  };
+  EXPECT_TRUE(takes(Leg::red, 0));
+  EXPECT_TRUE(takes(Leg::red, 2));
+  EXPECT_FALSE(takes(Leg::blue, 1));
+  EXPECT_FALSE(takes(Leg::blue, 3));
+  EXPECT_TRUE(takes(Leg::blue, 1)) << "a repeat";
+  EXPECT_TRUE(takes(Leg::blue, 1)) << "another, which red has lost too";
+}
+
 class AFloodOfPieces : public testing::Test {
  protected:
   /// The datagrams of a long message, on one leg.

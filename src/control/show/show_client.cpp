@@ -140,8 +140,8 @@ bool ShowClient::is_release(Bytes datagram) {
   return delivery.message && std::holds_alternative<proto::Release>(*delivery.message);
 }
 
-bool ShowClient::on_datagram(Bytes datagram) {
-  const ControlTransport::Delivery delivery = transport_.receive(datagram);
+bool ShowClient::on_datagram(Leg leg, Bytes datagram) {
+  const ControlTransport::Delivery delivery = transport_.receive_once(leg, datagram);
   const auto* directive = delivery.message ? std::get_if<proto::ShowDirective>(&*delivery.message) : nullptr;
   if (delivery.dropped == Drop::not_understood) report().set_not_understood(report().not_understood() + 1);
   if (directive) hear(*directive);

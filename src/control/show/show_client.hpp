@@ -54,7 +54,7 @@ class ShowClient {
   void prompt(LocalTime now);
 
   /// False if it is not from a controller.
-  bool on_datagram(Bytes datagram);
+  bool on_datagram(Leg leg, Bytes datagram);
   /// The controller that sent it, if it is a beacon.
   std::optional<std::pair<Uid, Beacon>> open_beacon(Bytes datagram);
 

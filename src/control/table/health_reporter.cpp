@@ -36,12 +36,14 @@ void HealthReporter::refresh(LocalTime now) { changed_ |= now - last_report_ >= 
 void HealthReporter::hear(Uid controller, const Poll& poll) {
   Asker& asker = askers_[controller];
   // The same poll again means that the answer was lost.
-  changed_ |= std::exchange(asker.challenge, poll.challenge) != poll.challenge;
+  is_challenged_ |= std::exchange(asker.challenge, poll.challenge) != poll.challenge;
   asker.awaits_answer = is_asked_ = true;
   is_crowded_ = poll.is_crowded;
   last_asker_ = controller;
   if (poll.device != status().device) return;
+  const std::uint64_t revision = incidents.gaps_revision();
   incidents.taken(poll.incidents_taken);
+  are_gaps_taken_ |= incidents.gaps_revision() != revision && incidents.has_only_new_gaps();
   gap_interval_ = poll.gap_interval;
   changed_ |= std::exchange(status().catch_up, poll.catch_up) != poll.catch_up;
 }
@@ -49,6 +51,12 @@ void HealthReporter::hear(Uid controller, const Poll& poll) {
 /// An outage's first piece is told at once, and the later ones ever more seldom.
 LocalTime HealthReporter::note_gaps(LocalTime now) {
   gaps_revision_ = incidents.gaps_revision();
+  // The pieces that came during a slow round trip are no sign that the controller is away.
+  if (!incidents.has_gaps() || are_gaps_taken_) {
+    flush_at_ = tell_gaps_at_ = show_gaps_at_ = LocalTime::never();
+    save_gaps_at_ = disk_has_gaps_ ? now : LocalTime::never();
+  }
+  if (are_gaps_taken_) quick_saves_from_ = now + kSaveGapsAfter;
   if (incidents.has_gaps()) {
     if (!last_gap_ || now - *last_gap_ > kHealthInterval) gaps_since_ = now;
     last_gap_ = now;
@@ -56,13 +64,11 @@ LocalTime HealthReporter::note_gaps(LocalTime now) {
     tell_gaps_at_ = std::min(tell_gaps_at_, now + (now - gaps_since_));
     if (gap_interval_ > 0ns && !status().is_large()) show_gaps_at_ = last_status_ + gap_interval_;
     save_gaps_at_ = std::min(save_gaps_at_, now + std::min(now - gaps_since_ + kAnswerTime, kSaveGapsAfter));
-    if (disk_has_gaps_ && save_gaps_at_ > now && quick_saves_paid_at_ < now + kMostQuickSaves * kQuickSaveCosts) {
+    if (disk_has_gaps_ && now >= quick_saves_from_ && save_gaps_at_ > now &&
+        quick_saves_paid_at_ < now + kMostQuickSaves * kQuickSaveCosts) {
       quick_saves_paid_at_ = std::max(quick_saves_paid_at_, now) + kQuickSaveCosts;
       save_gaps_at_ = now;
     }
-  } else {
-    flush_at_ = tell_gaps_at_ = show_gaps_at_ = LocalTime::never();
-    save_gaps_at_ = disk_has_gaps_ ? now : LocalTime::never();
   }
   return std::min({tell_gaps_at_, show_gaps_at_, save_gaps_at_, flush_at_, last_report_ + kReminderInterval});
 }
@@ -83,10 +89,14 @@ LocalTime HealthReporter::run(LocalTime now, const std::optional<Timeline>& cloc
                    : *next_health_;
   };
   changed_ |= now >= tell_gaps_at_;
-  const bool is_report = std::exchange(is_asked_, false) || changed_ || now >= next_report();
-  if (!is_report && now < show_gaps_at_) return std::min(next_report(), show_gaps_at_);
+  const bool is_asked = std::exchange(is_asked_, false);
+  // To tell the next pieces in that answer would bring another Poll, and so on as fast as the controller can go.
+  const bool only_answers = std::exchange(are_gaps_taken_, false);
+  const bool is_report = (is_asked && !only_answers) || changed_ || now >= next_report();
+  if (!is_report && !is_asked && now < show_gaps_at_) return std::min(next_report(), show_gaps_at_);
 
   const bool is_regular = now >= *next_health_;
+  changed_ |= std::exchange(is_challenged_, false);
   if (std::exchange(changed_, false) || is_regular || !status().is_large()) {
     status().time = clock ? std::optional(clock->show_time(now)) : std::nullopt;
     ++status().sequence;

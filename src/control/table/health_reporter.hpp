@@ -65,6 +65,8 @@ class HealthReporter {
   bool is_crowded_ = false;
   bool changed_ = true;  ///< since the last status
   bool is_asked_ = false;
+  bool is_challenged_ = false;   ///< by a Poll that it had not heard before
+  bool are_gaps_taken_ = false;  ///< a Poll has just taken all that it had told, and later pieces have come meanwhile
   std::optional<LocalTime> next_health_;
   LocalTime last_report_;
 
@@ -73,6 +75,7 @@ class HealthReporter {
   bool saving_gaps_ = false;
   LocalTime save_gaps_at_ = LocalTime::never();
   LocalTime quick_saves_paid_at_;
+  LocalTime quick_saves_from_;  ///< a controller has taken gaps lately
   LocalTime tell_gaps_at_ = LocalTime::never();
   Duration gap_interval_{};                      ///< from the last Poll
   LocalTime show_gaps_at_ = LocalTime::never();  ///< as open, so that a power cut takes little of them

@@ -73,6 +73,11 @@ std::vector<Incident> IncidentLog::gaps() const {
 
 bool IncidentLog::has_gaps() const { return std::ranges::any_of(incidents_, is_gap); }
 
+bool IncidentLog::has_only_new_gaps() const {
+  return told_ == 0 && !incidents_.empty() && incidents_.size() < kIncidentsAtOnce &&
+         std::ranges::all_of(incidents_, is_gap);
+}
+
 void IncidentLog::restore(const std::vector<Incident>& gaps) {
   const auto first = static_cast<std::ptrdiff_t>(incidents_.size());
   for (const Incident& gap : gaps) add(gap);

@@ -34,6 +34,8 @@ class IncidentLog {
   /// The gaps that no controller has taken, and a number that changes whenever they do.
   std::vector<Incident> gaps() const;
   bool has_gaps() const;
+  /// Whether it has a few gaps that it has not told, and nothing else.
+  bool has_only_new_gaps() const;
   std::uint64_t gaps_revision() const { return gaps_revision_; }
 
   /// Takes back the gaps that an earlier life saved.

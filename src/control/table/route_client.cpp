@@ -123,8 +123,8 @@ void RouteClient::reconfigure(const RouteClientSettings& settings) {
 
 // ---- Messages
 
-bool RouteClient::on_datagram(Bytes datagram) {
-  ControlTransport::Delivery delivery = transport_.receive(datagram);
+bool RouteClient::on_datagram(Leg leg, Bytes datagram) {
+  ControlTransport::Delivery delivery = transport_.receive_once(leg, datagram);
   const Uid from = delivery.from;
   if (!delivery.authentic || std::ranges::count(health_.controllers, from) == 0) return false;
   if (delivery.dropped == Drop::not_understood) ++status().not_understood;

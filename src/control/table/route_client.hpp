@@ -47,7 +47,7 @@ class RouteClient {
   void reconfigure(const RouteClientSettings& settings);
 
   /// False if it is not from the show's controllers.
-  bool on_datagram(Bytes datagram);
+  bool on_datagram(Leg leg, Bytes datagram);
 
   void on_opened(const Contents& contents);
   void on_committed();
