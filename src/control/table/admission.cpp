@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <numeric>
 
 #include "media/packet_time.hpp"
 
@@ -23,7 +24,19 @@ void Admission::reset() {
   takers_.clear();
   devices_.clear();
   streams_.clear();
-  for (std::size_t each = 0; each < plant_.devices.size(); ++each) devices_[plant_.devices[each].uid] = each;
+  claimed_keys_.assign(plant_.devices.size(), {});
+  tiers_.assign(plant_.links.size(), 0);
+  slowest_ = {};
+  least_allowed_ = Duration::max();
+  for (std::size_t each = 0; each < plant_.devices.size(); ++each) {
+    const Plant::Device& device = plant_.devices[each];
+    devices_[device.uid] = each;
+    least_allowed_ = std::min(least_allowed_, plant_.latency_of(device) - plant_.skew_window_of(device));
+    for (const Leg leg : kLegs) {
+      for (std::size_t tier = device.to_root[leg].size(); const LinkId link : device.to_root[leg])
+        tiers_[link] = --tier;
+    }
+  }
   // A sender sends whether or not anybody listens.
   for (const Plant::Stream& stream : plant_.streams) {
     if (stream.removed) continue;
@@ -59,6 +72,13 @@ std::vector<Admission::Lane> Admission::path(StreamId stream, std::size_t receiv
   return lanes;
 }
 
+void Admission::allow_for(Slowest& slowest, Lane lane, double audio_bytes) const {
+  const Plant::Link& link = plant_.links[lane / 2];
+  const std::size_t tier = 2 * tiers_[lane / 2] + lane % 2;
+  slowest.lanes.resize(std::max(slowest.lanes.size(), tier + 1));
+  slowest.lanes[tier] = std::max(slowest.lanes[tier], link.cable + queueing_time(audio_bytes, link.line_rate));
+}
+
 void Admission::count(Lane lane, StreamId stream, int step) {
   int& takers = takers_[crossing(lane, stream)];
   const bool crossed = takers > 0;
@@ -67,26 +87,38 @@ void Admission::count(Lane lane, StreamId stream, int step) {
     ++revision_;
     load_[lane] += step * plant_.stream(stream).bits_per_second;
     audio_bytes_[lane] += step * plant_.stream(stream).audio_bytes;
+    allow_for(slowest_, lane, audio_bytes_[lane]);
+    if (plant_.stream(stream).audio_bytes > 0)
+      slowest_.packet = std::max(slowest_.packet, media::audio_packet_time(plant_.stream(stream).source.stream.format));
   }
   if (takers == 0) takers_.erase(crossing(lane, stream));
+}
+
+Admission::StreamIds Admission::ids_of(const Streams& keys) const {
+  StreamIds ids;
+  for (const StreamKey key : keys) {
+    if (const auto own = streams_.find(key); own != streams_.end()) ids.insert(own->second);
+    if (is_foreign_key(key) && plant_.find(key)) ids.insert(static_cast<StreamId>(key));
+  }
+  return ids;
 }
 
 Admission::Wanted Admission::positions_of(const std::map<Uid, Streams>& streams) const {
   Wanted wanted;
   for (const auto& [uid, keys] : streams) {
-    const auto device = devices_.find(uid);
-    if (device == devices_.end()) continue;
-    StreamIds& ids = wanted[device->second];
-    for (const StreamKey key : keys) {
-      if (const auto own = streams_.find(key); own != streams_.end()) ids.insert(own->second);
-      if (is_foreign_key(key) && plant_.find(key)) ids.insert(static_cast<StreamId>(key));
-    }
+    if (const auto device = devices_.find(uid); device != devices_.end()) wanted[device->second] = ids_of(keys);
   }
   return wanted;
 }
 
 void Admission::claim(Uid device, const Streams& streams) {
-  for (const auto& [position, ids] : positions_of({{device, streams}})) claim_at(position, ids);
+  const auto found = devices_.find(device);
+  if (found == devices_.end()) return;
+  const std::size_t position = found->second;
+  // A key that had no stream may have one by now.
+  if (streams == claimed_keys_[position] && streams.size() == claims_[position].size()) return;
+  claimed_keys_[position] = streams;
+  claim_at(position, ids_of(streams));
 }
 
 void Admission::claim_at(std::size_t device, const StreamIds& streams) {
@@ -131,7 +163,8 @@ void Admission::set_sound_system(Uid device, SoundSystem delays) {
   }
 }
 
-Admission::Needs Admission::needs(StreamId stream, std::size_t receiver, const std::vector<double>& audio_bytes) const {
+template <class AudioBytes>
+Admission::Needs Admission::needs(StreamId stream, std::size_t receiver, const AudioBytes& audio_bytes) const {
   const auto sound_system = [&](std::optional<std::size_t> device) {
     const auto found = device ? sound_systems_.find(plant_.devices[*device].uid) : sound_systems_.end();
     return found == sound_systems_.end() ? SoundSystem{} : found->second;
@@ -141,7 +174,7 @@ Admission::Needs Admission::needs(StreamId stream, std::size_t receiver, const s
     Duration time = media::audio_packet_time(plant_.stream(stream).source.stream.format);
     walk(stream, receiver, leg, [&](Lane lane) {
       const Plant::Link& link = plant_.links[lane / 2];
-      time += link.cable + queueing_time(audio_bytes[lane], link.line_rate);
+      time += link.cable + queueing_time(audio_bytes(lane), link.line_rate);
     });
     most.network = std::max(most.network, time);
   }
@@ -174,7 +207,12 @@ Result<> Admission::check_sound_systems(StreamId stream, std::size_t receiver, c
 /// if it is the queues that take the window from one of them, or from a route that has it now.
 Result<> Admission::check_latency(const Wanted& more) const {
   const auto is_audio = [&](StreamId stream) { return plant_.stream(stream).audio_bytes > 0; };
-  std::vector<double> after = audio_bytes_;
+  std::map<Lane, double> raised;
+  const auto present = [&](Lane lane) { return audio_bytes_[lane]; };
+  const auto after = [&](Lane lane) {
+    const auto found = raised.find(lane);
+    return found == raised.end() ? present(lane) : found->second;
+  };
   std::set<std::uint64_t> counted;
   Wanted added;
   for (const auto& [device, streams] : more) {
@@ -183,11 +221,11 @@ Result<> Admission::check_latency(const Wanted& more) const {
       added[device].insert(stream);
       for (const Lane lane : path(stream, device)) {
         if (!takers_.contains(crossing(lane, stream)) && counted.insert(crossing(lane, stream)).second)
-          after[lane] += plant_.stream(stream).audio_bytes;
+          raised.try_emplace(lane, present(lane)).first->second += plant_.stream(stream).audio_bytes;
       }
     }
   }
-  const auto check_window = [&](StreamId stream, std::size_t device, const std::vector<double>& before) -> Result<> {
+  const auto check_window = [&](StreamId stream, std::size_t device, const auto& before) -> Result<> {
     const Duration latency = plant_.latency_of(plant_.devices[device]);
     const Duration window = plant_.skew_window_of(plant_.devices[device]);
     const Duration most = latency - window;
@@ -201,17 +239,19 @@ Result<> Admission::check_latency(const Wanted& more) const {
         "remove a route that shares its links first, or raise `latency`",
         plant_.stream(stream).source.name, in_ms(needed + window + 50us), plant_.devices[device].name, in_ms(latency));
   };
-  const std::vector<double> idle(after.size());
+  const auto idle = [](Lane) { return 0.0; };
   for (const auto& [device, streams] : added) {
     for (const StreamId stream : streams) {
       if (Result<> fits = check_sound_systems(stream, device, needs(stream, device, after)); !fits) return fits;
       if (Result<> fits = check_window(stream, device, idle); !fits) return fits;
     }
   }
+  Slowest slowest = slowest_;
+  for (const auto& [lane, bytes] : raised) allow_for(slowest, lane, bytes);
+  if (std::accumulate(slowest.lanes.begin(), slowest.lanes.end(), slowest.packet) <= least_allowed_) return {};
   for (std::size_t device = 0; device < claims_.size() && !counted.empty(); ++device) {
     for (const StreamId stream : claims_[device]) {
-      if (Result<> fits = is_audio(stream) ? check_window(stream, device, audio_bytes_) : Result<>(); !fits)
-        return fits;
+      if (Result<> fits = is_audio(stream) ? check_window(stream, device, present) : Result<>(); !fits) return fits;
     }
   }
   return {};
@@ -338,18 +378,25 @@ Result<> Admission::admit_beside(const std::vector<Uid>& unheard, const std::map
   return {};
 }
 
-std::map<Uid, media::CatchUpLimits> Admission::catch_up_limits() const {
-  std::map<std::pair<Uid, Lane>, double> shares;
+std::map<Uid, media::CatchUpLimits> Admission::catch_up_limits(double least_bits_per_second) const {
+  std::vector<double> rates(plant_.devices.size());
+  for (const Plant::Stream& stream : plant_.streams) {
+    if (!stream.removed) rates[*stream.sender] += stream.bits_per_second;
+  }
+  if (rates.empty() || std::ranges::max(rates) < least_bits_per_second) return {};
+  std::vector<std::tuple<std::size_t, Lane, double>> flows;
   for (const auto& [key, takers] : takers_) {
     const Plant::Stream& stream = plant_.stream(static_cast<StreamId>(key));
-    if (stream.sender)
-      shares[{plant_.devices[*stream.sender].uid, static_cast<Lane>(key >> 32)}] += stream.bits_per_second;
+    if (stream.sender && rates[*stream.sender] >= least_bits_per_second)
+      flows.emplace_back(*stream.sender, static_cast<Lane>(key >> 32), stream.bits_per_second);
   }
   std::map<Uid, media::CatchUpLimits> limits;
-  for (const auto& [where, share] : shares) {
-    const auto [sender, lane] = where;
+  std::ranges::sort(flows);
+  for (auto flow = flows.begin(); flow != flows.end();) {
+    auto [sender, lane, share] = *flow;
+    while (++flow != flows.end() && get<0>(*flow) == sender && get<1>(*flow) == lane) share += get<2>(*flow);
     const auto here = media::CatchUpLimits::on_link(plant_.links[lane / 2].line_rate, load_[lane], share);
-    media::CatchUpLimits& least = limits.try_emplace(sender, here).first->second;
+    media::CatchUpLimits& least = limits.try_emplace(plant_.devices[sender].uid, here).first->second;
     least = {std::min(least.safe_percent, here.safe_percent), std::min(least.most_percent, here.most_percent)};
   }
   return limits;
@@ -363,7 +410,8 @@ Result<> Admission::check() const {
     if (sound_systems_.empty() && !plant_.devices[device].latency && !plant_.devices[device].skew_window) continue;
     for (const StreamId stream : claims_[device]) {
       if (fits && plant_.stream(stream).audio_bytes > 0)
-        fits = check_sound_systems(stream, device, needs(stream, device, audio_bytes_));
+        fits =
+            check_sound_systems(stream, device, needs(stream, device, [&](Lane lane) { return audio_bytes_[lane]; }));
     }
   }
   return fits;

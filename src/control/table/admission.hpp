@@ -1,6 +1,7 @@
 // Decides whether routes can play: for `plan`, for start-up, for an apply and for each live edit.
 #pragma once
 
+#include <boost/container/flat_set.hpp>
 #include <map>
 #include <set>
 #include <unordered_map>
@@ -43,8 +44,8 @@ class Admission {
   /// systems leave no time.
   Result<> check() const;
 
-  /// What the claims leave to each sender that catches up after a pause.
-  std::map<Uid, media::CatchUpLimits> catch_up_limits() const;
+  /// What the claims leave to each sender of at least that rate, when it catches up after a pause.
+  std::map<Uid, media::CatchUpLimits> catch_up_limits(double least_bits_per_second = 0) const;
 
   /// Changes whenever a link's load does.
   std::uint64_t revision() const { return revision_; }
@@ -54,7 +55,7 @@ class Admission {
 
   /// A link in one direction: twice its id, plus one for up.
   using Lane = std::uint32_t;
-  using StreamIds = std::set<StreamId>;
+  using StreamIds = boost::container::flat_set<StreamId>;
   using Wanted = std::map<std::size_t, StreamIds>;  ///< by position in Plant::devices
 
   /// What an audio route needs of the latency on its slower network.
@@ -62,11 +63,18 @@ class Admission {
     Duration network{};
     SoundSystem ends{};
   };
-  Needs needs(StreamId stream, std::size_t receiver, const std::vector<double>& audio_bytes) const;
+  /// Bounds what any claimed audio route needs of the network. A route has at most one lane of each tier.
+  struct Slowest {
+    Duration packet{};
+    std::vector<Duration> lanes{};  ///< by twice the link's distance from the root, plus one for up
+  };
+  template <class AudioBytes>
+  Needs needs(StreamId stream, std::size_t receiver, const AudioBytes& audio_bytes) const;
   Result<> check_sound_systems(StreamId stream, std::size_t receiver, const Needs& needs) const;
   template <class Visit>
   void walk(StreamId stream, std::size_t receiver, Leg leg, const Visit& visit) const;
 
+  StreamIds ids_of(const Streams& keys) const;
   Wanted positions_of(const std::map<Uid, Streams>& streams) const;
   void claim_at(std::size_t device, const StreamIds& streams);
   static std::uint64_t crossing(Lane lane, StreamId stream) { return std::uint64_t{lane} << 32 | stream; }
@@ -77,12 +85,17 @@ class Admission {
   LinkId slowest_before(Lane lane, std::size_t sender, std::size_t receiver) const;
   Result<> check_bursts(const Wanted& more) const;
   Result<> check_latency(const Wanted& more) const;
+  void allow_for(Slowest& slowest, Lane lane, double audio_bytes) const;
   void count(Lane lane, StreamId stream, int step);
 
   const Plant& plant_;
   std::unordered_map<Uid, std::size_t> devices_;
   std::unordered_map<StreamKey, StreamId> streams_;
   std::vector<StreamIds> claims_;
+  std::vector<Streams> claimed_keys_;
+  std::vector<std::size_t> tiers_;  ///< each link's distance from the root
+  Slowest slowest_;                 ///< it only rises, until reset()
+  Duration least_allowed_{};        ///< of any device's latency, without its skew window
   std::vector<double> load_;
   std::vector<double> audio_bytes_;
   std::unordered_map<Uid, SoundSystem> sound_systems_;
