@@ -184,6 +184,7 @@ class Reader {
       read_bytes(value, wire);
     } else if constexpr (Repeated<Wire>) {
       value.clear();
+      value.reserve(static_cast<std::size_t>(wire.size()));
       for (const auto& each : wire) read(value.emplace_back(), each);
     } else {
       read_message(value, wire);

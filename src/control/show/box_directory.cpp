@@ -19,7 +19,11 @@ void BoxDirectory::index_members() {
     places_ += !member.removed;
     for (const std::string& box : member.boxes) by_box_[box] = &member;
   }
-  for (auto& [holder, box] : boxes_) box.member = member_for(box.report);
+  placeless_.clear();
+  for (auto& [holder, box] : boxes_) {
+    box.member = member_for(box.report);
+    if (!box.has_place()) placeless_.insert(holder);
+  }
 }
 
 const Member* BoxDirectory::member(Uid node) const {
@@ -43,6 +47,7 @@ const Box* BoxDirectory::hear(ControlTransport::Signer signer, proto::ShowReport
   if (!first_heard_) first_heard_ = now;
   last_heard_ = now;
   box = {std::move(report), signer, now, is_new || now - box.heard >= kListening ? now : box.steady_since, member};
+  if (!box.has_place()) placeless_.insert(signer.holder);
   return &box;
 }
 
@@ -98,7 +103,8 @@ bool BoxDirectory::is_replaced(const Box& box) const {
 
 std::vector<Stranger> BoxDirectory::strangers(LocalTime now) const {
   std::vector<Stranger> listed;
-  for (const auto& [holder, box] : boxes_) {
+  for (const Holder holder : placeless_) {
+    const Box& box = boxes_.at(holder);
     if (!box.has_place() && box.is_in_reach(now) && !is_replaced(box))
       listed.push_back({box.report.box(), box.report.is_grandmaster(), now - box.heard});
   }

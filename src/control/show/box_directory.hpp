@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -84,6 +85,7 @@ class BoxDirectory {
   std::unordered_map<Uid, const Member*> by_uid_;
   std::unordered_map<std::string_view, const Member*> by_box_;
   std::map<Holder, Box> boxes_;
+  std::set<Holder> placeless_;
   std::size_t places_ = 0;
 };
 

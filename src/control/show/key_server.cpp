@@ -104,7 +104,7 @@ KeyServer::Standing KeyServer::hear(Leg leg, const ControlTransport::Delivery& d
 /// A new key file has only the newest generations, and a box that is away may have none of those. The store and the
 /// boxes that knew of a retirement may all have lost it, so only a generation that most boxes still hold is given out.
 bool KeyServer::should_be_given_oldest(const Peer& peer) const {
-  if (peer.reported.oldest <= oldest_accepted_) return false;
+  if (peer.reported.oldest <= std::max(oldest_accepted_, keys_.ring().oldest().number)) return false;
   int margin = 0;
   for (const auto& [node, each] : peers_) {
     if (each.member.is_controller() || !is_waited_for(each)) continue;
