@@ -212,12 +212,11 @@ ControlTransport::Delivery ControlTransport::receive(Bytes datagram) {
 ControlTransport::Delivery ControlTransport::receive_once(Leg leg, Bytes datagram) {
   Delivery delivery = receive(datagram);
   if (!delivery.message) return delivery;
-  const Header header = Header::read(datagram.data());
   const auto first = std::ranges::find_if(
-      first_copies_, [&](const FirstCopy& it) { return it.from == header.from && it.digest == header.digest; });
+      first_copies_, [&](const FirstCopy& it) { return it.from == delivery.from && it.digest == delivery.digest; });
   if (first == first_copies_.end()) {
     std::shift_right(first_copies_.begin(), first_copies_.end(), 1);
-    first_copies_.front() = {leg, header.from, header.digest};
+    first_copies_.front() = {leg, delivery.from, delivery.digest};
   } else if (first->leg != leg) {
     *first = {};
     delivery.message.reset();
@@ -274,6 +273,9 @@ std::optional<Blob> ControlTransport::assemble(const Header& header, Bytes piece
 }
 
 void ControlTransport::open(const Header& header, Bytes encoded, Delivery& delivery) {
+  delivery.digest = digest_of(encoded);
+  delivery.is_known = is_known_ && !is_multicast(header.to) && is_known_(header.from, delivery.digest);
+  if (delivery.is_known) return;
   delivery.message = decode<Message>(encoded);
   if (is_multicast(header.to) && !(delivery.message && is_for_everyone(*delivery.message))) {
     delivery = {};

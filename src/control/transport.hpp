@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -72,14 +73,19 @@ class ControlTransport {
     Signer signer{};
     std::optional<Drop> dropped{};  ///< why a control datagram, or its whole message, was dropped
     bool is_for_everyone = false;
+    std::uint64_t digest = 0;  ///< of its message
+    bool is_known = false;     ///< that is whole, and was not decoded. See pass_over()
   };
 
   /// The pieces of a message add up over both legs, and over repeats of it. Once whole, it is delivered again
   /// with each copy of its last piece, so that it arrives by each leg as a short one does.
   Delivery receive(Bytes datagram);
 
-  /// The same, but a message that the other leg has just brought is authentic and empty. A box answers nearly all that
-  /// it hears, on both legs, so it would else send four datagrams for each.
+  /// A message for which this is true is not decoded, since its owner has it already.
+  void pass_over(std::function<bool(Uid from, std::uint64_t digest)> is_known) { is_known_ = std::move(is_known); }
+
+  /// The same as receive(), but a message that the other leg has just brought is authentic and empty. A box answers
+  /// nearly all that it hears, on both legs, so it would else send four datagrams for each.
   Delivery receive_once(Leg leg, Bytes datagram);
 
  private:
@@ -153,6 +159,7 @@ class ControlTransport {
   std::uint64_t pieces_received_ = 0;
   std::size_t assembled_bytes_ = 0;
   std::array<FirstCopy, 4> first_copies_{};  ///< the latest first
+  std::function<bool(Uid, std::uint64_t)> is_known_;
   bool paces_ = false;
   std::map<Uid, Queue> queues_;  ///< by recipient
   std::vector<Uid> busy_;        ///< the recipients whose queues are not empty

@@ -292,7 +292,7 @@ TEST(Mirror, NoEpochThatABoxClaimsMakesTheNextOneWrap) {
     hello.mutable_head()->mutable_stamp()->set_epoch(claimed);
     for (int attachment = 0; attachment < 3; ++attachment) {
       mirror.hear(hello, {});
-      EXPECT_EQ(std::get<proto::Grant>(mirror.next_message(0, {})).stamp().epoch(), kLast);
+      EXPECT_EQ(std::get<proto::Grant>(mirror.next_message(0, {}, {})).stamp().epoch(), kLast);
     }
   }
 }

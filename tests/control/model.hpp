@@ -123,6 +123,7 @@ struct Model::Node final : private Outlet, private Playout {
 
   void receive(const Datagram& datagram);
   void take_turn();
+  LocalTime now() const { return LocalTime{} + (model_.elapsed_ - powered_at_); }
 
   NodeId id;
   Storage own_disk;
@@ -155,7 +156,6 @@ struct Model::Node final : private Outlet, private Playout {
   RouteClientSettings route_settings() const;
   void start_agent();
   void serve_box();
-  LocalTime now() const { return LocalTime{} + (model_.elapsed_ - powered_at_); }
   template <class End>
   void serve_disk(End& end);
   void finish_write();

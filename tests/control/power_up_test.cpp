@@ -1,10 +1,58 @@
 // What a rack plays first after power-up, and what the leader says that a rack plays.
+#include <deque>
+
 #include "control/desk_fixture.hpp"
 
 namespace corvane::control::test {
 namespace {
 
 using ARackThatStarts = AtTheDesk;
+using AControllerThatStarts = AtTheDesk;
+
+std::ptrdiff_t sent(const Model& model, NodeId from, NodeId to) {
+  return std::ranges::count_if(
+      model.wiretap, [&](const Model::Datagram& it) { return it.from == from && it.to == to && it.leg == Leg::red; });
+}
+
+TEST_F(AControllerThatStarts, CallsTheBoxesTenTimesASecondUntilAllHaveAnswered) {
+  const auto beacons_in_a_second = [&] {
+    model.wiretap.clear();
+    model.run_for(1s);
+    return std::ranges::count_if(model.wiretap, [](const Model::Datagram& it) {
+      return it.to == 1 && it.leg == Leg::red &&
+             ControlTransport::recipient_of(it.bytes) == ControlTransport::kEveryone;
+    });
+  };
+  model.learns_addresses = true;
+  model.node(0).power_off();
+  model.controller().reboot();
+  model.run_for(200ms);
+  EXPECT_EQ(beacons_in_a_second(), 10);
+  model.node(0).power_on();
+  model.run_for(200ms);
+  EXPECT_EQ(beacons_in_a_second(), 2);
+}
+
+TEST_F(AControllerThatStarts, RepeatsNothingWhileTheAnswerMayBeInItsOwnQueue) {
+  constexpr Duration kLag = 150ms;
+  const NodeId controller = model.controller().id;
+  std::deque<std::pair<ShowTime, Model::Datagram>> queue;
+  model.is_lost = [&](const Model::Datagram& it) {
+    if (it.to == controller) queue.emplace_back(model.show_time() + kLag, it);
+    return it.to == controller;
+  };
+  // Junk keeps it reading, as the rest of a large plant would.
+  model.on_tick = [&] {
+    const LocalTime arrived = model.controller().now() - kLag;
+    model.controller().desk->on_datagram(Leg::red, {}, arrived);
+    for (; !queue.empty() && queue.front().first <= model.show_time(); queue.pop_front())
+      model.controller().desk->on_datagram(queue.front().second.leg, queue.front().second.bytes, arrived);
+  };
+  model.controller().reboot();
+  model.wiretap.clear();
+  while (desk().devices().empty() || !desk().devices()[0].reconciled) model.run_for(10ms);
+  EXPECT_LE(sent(model, controller, 0), 12);
+}
 
 TEST_F(ARackThatStarts, InTheMiddleOfASwapNeverSoundsTheOldRouteThoughAnEditWaitsForAnotherStream) {
   model.silent_streams = {1, 2};

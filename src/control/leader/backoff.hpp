@@ -15,8 +15,9 @@ class Backoff {
 
   LocalTime due() const { return wait_ == 0ns ? kAtOnce : sent_ + wait_; }
 
-  void note_sent(LocalTime now) {
-    sent_ = now;
+  /// `lag` is how long datagrams now wait to be read. The answer will too, and a repeat would add to that queue.
+  void note_sent(LocalTime now, Duration lag = {}) {
+    sent_ = now + lag;
     wait_ = std::clamp(2 * wait_, kFirst, kSlowest);
   }
 
@@ -29,6 +30,22 @@ class Backoff {
  private:
   LocalTime sent_;
   Duration wait_{};
+};
+
+/// How long datagrams have lately waited for the controller to read them.
+class ReadingLag {
+ public:
+  void note(LocalTime arrived, LocalTime now) {
+    lag_ = std::clamp<Duration>(now - arrived, 0ns, Backoff::kSlowest);
+    read_at_ = now;
+  }
+
+  /// A controller that has had nothing to read for a while has caught up.
+  Duration at(LocalTime now) const { return now - read_at_ < Backoff::kFirst ? lag_ : 0ns; }
+
+ private:
+  Duration lag_{};
+  LocalTime read_at_;
 };
 
 }  // namespace corvane::control

@@ -42,6 +42,8 @@ Controller::Controller(ControllerSettings settings, std::uint64_t entropy, Outle
       challenges_(greeting_.life) {
   if (outlet.keys().ring().is_secret()) greeting_.echo = 0;
   transport_.pace_long_messages();
+  transport_.pass_over(
+      [this](Uid from, std::uint64_t digest) { return term_ && term_->receivers().has_status(from, digest); });
   index_show();
   key_server_.set_members(show_, uid_, has_foreign_switches_);
   key_server_.run(now_());
@@ -130,6 +132,7 @@ void Controller::answer(const Order& challenge) {
 
 bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::Ipv4 source) {
   has_proved_source_ = false;
+  lag_.note(arrived, now_());
   ControlTransport::Delivery delivery = transport_.receive(datagram);
   if (delivery.dropped) note_drop(delivery, arrived);
   if (!delivery.authentic) return false;
@@ -182,6 +185,7 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::I
   note_node(arrived);
   if (sends_beacons_) term_->receivers().timer().expect_addresses_by(first_heard_ + 2 * kStatusReportInterval);
   if (delivery.lacks_pieces) term_->receivers().note_missing_pieces(delivery.from);
+  if (delivery.is_known) term_->receivers().hear_status_again(leg, delivery.from, arrived);
   if (!delivery.message) return true;
 
   if (const auto* status = std::get_if<Status>(&*delivery.message)) {
@@ -190,7 +194,7 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::I
     note_second_sender(delivery.from, *status, arrived);
   }
   if (std::holds_alternative<proto::TableReport>(*delivery.message)) term_->show().note_table(delivery.from);
-  term_->receivers().hear(leg, delivery.from, std::move(*delivery.message), arrived, now_());
+  term_->receivers().hear(leg, delivery.from, std::move(*delivery.message), delivery.digest, arrived, now_());
   return true;
 }
 
@@ -282,6 +286,8 @@ LocalTime Controller::take_turn() {
   }
   if (!term_) return next;
 
+  term_->receivers().set_lag(lag_.at(now_()));
+  term_->show().set_lag(lag_.at(now_()));
   term_->receivers().note_rival(rivals_->has_rival(now_()) || rivals_->has_just_lost_rival(now_()));
   if (rivals_->has_just_lost_rival(now_())) term_->receivers().note_lost_rival(now_());
   next = std::min(next, term_->run(rivals_->state() == Rivals::State::working, !rivals_->is_alone(), now_()));

@@ -9,6 +9,7 @@
 
 #include "base/random.hpp"
 #include "control/controller_api.hpp"
+#include "control/leader/backoff.hpp"
 #include "control/leader/challenges.hpp"
 #include "control/leader/leaderless_mutes.hpp"
 #include "control/leader/rivals.hpp"
@@ -148,6 +149,7 @@ class Controller final : public ControllerApi {
   Challenges challenges_;
   LeaderlessMutes leaderless_mutes_{show_.plant, key_server_, greeting_.life};
   bool has_proved_source_ = false;
+  ReadingLag lag_;
 
   std::unique_ptr<Term> term_;
   std::string trouble_;           ///< why the store does not open

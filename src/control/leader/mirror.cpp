@@ -374,14 +374,14 @@ LocalTime Mirror::due(LocalTime now) const {
   return granting_ && granting_->revision > saved_ ? granting_->offer_at : repeat_.due();
 }
 
-Message Mirror::next_message(std::uint64_t released, LocalTime now) {
+Message Mirror::next_message(std::uint64_t released, LocalTime now, Duration lag) {
   if (granting_ && granting_->revision > saved_ && now >= granting_->offer_at) {
     granting_->offer_at = now + std::min(now - granting_->since, kLongestGrant);
     proto::Grant offer = granting_->grant;
     offer.clear_stamp();
     return offer;
   }
-  if (!std::exchange(owes_answer_, false) || repeat_.due() <= now) repeat_.note_sent(now);
+  if (!std::exchange(owes_answer_, false) || repeat_.due() <= now) repeat_.note_sent(now, lag);
   if (!is_live()) {
     owes_answer_ = true;
     if (is_granting(now)) return granting_->grant;

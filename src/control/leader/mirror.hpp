@@ -125,7 +125,7 @@ class Mirror {
   /// When next_message() should be sent. Only while the receiver runs the present version of the show.
   LocalTime due(LocalTime now) const;
   /// An Invite, a Grant or an Ops. A repeat is the same bytes, so that its pieces add up.
-  Message next_message(std::uint64_t released, LocalTime now);
+  Message next_message(std::uint64_t released, LocalTime now, Duration lag);
   /// A Release has just left, and may be lost.
   void repeat_soon(LocalTime now) {
     repeat_.restart();

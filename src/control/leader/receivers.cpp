@@ -79,6 +79,7 @@ Result<std::size_t> Receivers::load(const Contents& store, LocalTime now) {
     Result<std::size_t> loaded = mirror.load(store, now);
     if (!loaded) return loaded;
     damaged += *loaded;
+    requests_.add(mirror);
     prefixes.insert(Mirror::prefix_of(device.uid));
     for (const auto& [number, entry] : mirror.mailbox().entries()) {
       if (entry.awaits_timer) timer_.add(device.uid, entry.op, true);
@@ -106,7 +107,10 @@ void Receivers::follow(const StoredShow& show, bool is_founded, bool is_from_nod
   for (const Plant::Device& device : plant_.devices) {
     const auto [place, is_new] = mirrors_.try_emplace(device.uid, device, life_, Random(random_.next()));
     Mirror& mirror = place->second;
-    if (is_new) std::ignore = mirror.load(unclaimed_, now);
+    if (is_new) {
+      std::ignore = mirror.load(unclaimed_, now);
+      requests_.add(mirror);
+    }
     // An earlier life may have queued requests by another file, before it had founded any show.
     const bool is_of_another_file = !is_founded && std::ranges::any_of(mirror.mailbox().entries(), [&](const auto& it) {
       return it.second.op.has_show() && it.second.op.file() != file_;
@@ -126,9 +130,11 @@ void Receivers::follow(const StoredShow& show, bool is_founded, bool is_from_nod
     learn_sources(mirror);
   }
   admission_.reset();
+  unsettle_all();
   for (auto& [uid, mirror] : mirrors_) {
     queue_version(mirror, now);
     for (Mailbox::Entry& entry : to_queue_again[uid]) mirror.push(std::move(entry));
+    requests_.note_mail(mirror);
     claim(mirror);
     touch(uid);
   }
@@ -168,19 +174,9 @@ LocalTime Receivers::update_catch_up(LocalTime now) {
   if (catch_up_revision_ == admission_.revision()) return LocalTime::never();
   if (now < catch_up_due_) return catch_up_due_;
   catch_up_revision_ = admission_.revision();
-  std::map<Uid, double> rates;
-  for (const Plant::Stream& stream : plant_.streams) {
-    if (!stream.removed) rates[plant_.devices[*stream.sender].uid] += stream.bits_per_second;
-  }
-  std::erase_if(rates, [&](const auto& it) { return it.second < kHeavyBitsPerSecond; });
-  catch_up_.clear();
-  if (rates.empty()) return LocalTime::never();
-  catch_up_due_ = now + kInterval;
-  for (const auto& [sender, limits] : admission_.catch_up_limits()) {
-    if (!rates.contains(sender)) continue;
-    catch_up_[sender] = limits;
-    stirred_.insert(sender);
-  }
+  catch_up_ = admission_.catch_up_limits(kHeavyBitsPerSecond);
+  catch_up_due_ = catch_up_.empty() ? now : now + kInterval;
+  for (const auto& [sender, limits] : catch_up_) stirred_.insert(sender);
   return LocalTime::never();
 }
 
@@ -198,11 +194,35 @@ void Receivers::keep_room_of(const std::function<std::map<Uid, Streams>()>& leav
   }
 }
 
+/// To be called whenever a receiver may have ceased to count as heard, or have come into doubt.
+void Receivers::unsettle_all() {
+  unsettled_.clear();
+  for (const auto& [uid, mirror] : mirrors_) unsettled_.push_back(&mirror);
+}
+
+const std::vector<const Mirror*>& Receivers::unsettled() const {
+  std::erase_if(unsettled_, [](const Mirror* it) {
+    return it->device().outputs == 0 || (it->has_been_live() && !it->is_in_doubt());
+  });
+  return unsettled_;
+}
+
 const Mirror* Receivers::unheard() const {
-  for (const auto& [uid, mirror] : mirrors_) {
-    if (mirror.device().outputs > 0 && !mirror.has_been_live()) return &mirror;
+  for (const Mirror* mirror : unsettled()) {
+    if (!mirror->has_been_live()) return mirror;
   }
   return nullptr;
+}
+
+std::vector<const Mirror*> Receivers::those_that_may_have_more() const {
+  std::vector<const Mirror*> found;
+  if (is_cut_off_) {
+    for (const auto& [uid, mirror] : mirrors_) found.push_back(&mirror);
+  } else {
+    found = unsettled();
+  }
+  std::erase_if(found, [this](const Mirror* it) { return !may_have_more(*it); });
+  return found;
 }
 
 void Receivers::note_cut_off(bool is_cut_off, LocalTime now) {
@@ -232,8 +252,8 @@ std::set<Uid> Receivers::doubt_the_silent(LocalTime now) {
 
 Receivers::Room Receivers::room_for(const std::map<Uid, Streams>& more) const {
   std::vector<Uid> in_doubt;
-  for (const auto& [uid, mirror] : mirrors_) {
-    if (mirror.is_in_doubt() && !more.contains(uid)) in_doubt.push_back(uid);
+  for (const Mirror* mirror : unsettled()) {
+    if (mirror->is_in_doubt() && !more.contains(mirror->device().uid)) in_doubt.push_back(mirror->device().uid);
   }
   return {admission_.admit(more), admission_.admit_beside(in_doubt, more)};
 }
@@ -266,6 +286,7 @@ void Receivers::enqueue(Uid receiver, proto::Op op, bool admitted, LocalTime now
   Mirror& mirror = mirrors_.at(receiver);
   mirror.push(
       {std::move(op), admitted || !may_join, is_timed, false, time ? std::nullopt : std::optional(now), first_tried});
+  requests_.note_mail(mirror);
   if (may_join) claim(mirror);
   touch(receiver);
 }
@@ -282,6 +303,7 @@ void Receivers::cancel(Uid receiver, RequestKey request, std::uint64_t digest, c
 
 bool Receivers::forget_needless(Uid receiver) {
   if (!mirrors_.at(receiver).forget_needless()) return false;
+  claim(at(receiver));
   touch(receiver);
   listener_.on_forgotten();
   return true;
@@ -407,10 +429,19 @@ std::string Receivers::trouble() const {
 
 // ---- Hearing
 
-void Receivers::hear(Leg leg, Uid receiver, Message&& message, LocalTime arrived, LocalTime now) {
+bool Receivers::has_status(Uid receiver, std::uint64_t digest) const {
+  const auto found = mirrors_.find(receiver);
+  return found != mirrors_.end() && found->second.link().has_digest(digest);
+}
+
+void Receivers::hear_status_again(Leg leg, Uid receiver, LocalTime arrived) {
+  mirrors_.at(receiver).link().hear_again(leg, arrived);
+}
+
+void Receivers::hear(Leg leg, Uid receiver, Message&& message, std::uint64_t digest, LocalTime arrived, LocalTime now) {
   Mirror& mirror = mirrors_.at(receiver);
   touch(receiver);
-  if (auto* status = std::get_if<Status>(&message)) return hear(leg, mirror, std::move(*status), arrived, now);
+  if (auto* status = std::get_if<Status>(&message)) return hear(leg, mirror, std::move(*status), digest, arrived, now);
   if (const auto* report = std::get_if<proto::TableReport>(&message)) return hear(leg, mirror, *report, arrived, now);
   const auto* hello = std::get_if<proto::Hello>(&message);
   if (!hello || !runs_the_show(mirror) || !mirror.has_invited(*hello)) return;
@@ -439,7 +470,9 @@ void Receivers::hear(Leg leg, Uid receiver, Message&& message, LocalTime arrived
     const std::optional<ShowTime> time = time_.show_time(*entry.undated);
     return is_old && time && version_at(media::sample_at(*time)) < hello->head().version();
   };
-  if (mirror.forget_stale(is_earlier)) listener_.on_forgotten();
+  const bool has_forgotten = mirror.forget_stale(is_earlier);
+  claim(mirror);
+  if (has_forgotten) listener_.on_forgotten();
 }
 
 /// The doubt is saved, since the next leader will find a store that agrees with every device that it can hear.
@@ -452,13 +485,18 @@ void Receivers::note_old_store() {
     mirror.note_old_store();
     touch(uid);
   }
+  unsettle_all();
 }
 
-void Receivers::hear(Leg leg, Mirror& mirror, Status&& status, LocalTime arrived, LocalTime now) {
+void Receivers::hear(Leg leg, Mirror& mirror, Status&& status, std::uint64_t digest, LocalTime arrived, LocalTime now) {
+  const std::optional<Status>& last = mirror.link().status();
+  const bool plays_the_same = last && last->show == status.show &&
+                              std::ranges::equal(last->playing, status.playing, {}, &Playing::feed, &Playing::feed);
   const StatusLink::News news = mirror.hear(leg, std::move(status), arrived, now);
   if (news == StatusLink::News::doubtful || news == StatusLink::News::old) return;
   if (!mirror.is_live() && mirror.mailbox().has_changes()) early_mutes_.review(mirror.device().uid);
   StatusLink& link = mirror.link();
+  link.set_digest(digest);
   const Status& latest = *link.status();
   time_.hear(latest, arrived);
   if (const auto asked = link.take_answered()) {
@@ -472,7 +510,7 @@ void Receivers::hear(Leg leg, Mirror& mirror, Status&& status, LocalTime arrived
   }
   tell(mirror, link.take_incidents(), now);
   admission_.set_sound_system(mirror.device().uid, latest.health.sound_system);
-  claim(mirror);
+  if (!plays_the_same) claim(mirror);
 }
 
 void Receivers::tell(const Mirror& mirror, const std::vector<Incident>& incidents, LocalTime now) {
@@ -487,6 +525,7 @@ void Receivers::hear(Leg leg, Mirror& mirror, const proto::TableReport& report, 
   const Mirror::Reported reported = mirror.hear(leg, report, arrived);
   if (report.session() == mirror.table().stamp().session()) timer_.note_held(mirror.device().uid, report.held());
   if (reported == Mirror::Reported::nothing) return;
+  requests_.follow(mirror, report.delta());
   const auto& rows = report.delta().rows();
   if (std::ranges::any_of(rows, &proto::Row::has_source)) learn_sources(mirror);
   if (reported == Mirror::Reported::first) {
@@ -584,14 +623,14 @@ LocalTime Receivers::send(LocalTime now) {
     Mirror& mirror = mirrors_.at(receiver);
     std::size_t bytes = 0;
     if (poll_due(mirror, now) <= now) {
-      Poll poll = mirror.link().poll(now);
+      Poll poll = mirror.link().poll(now, lag_);
       poll.is_crowded = is_crowded_;
       poll.gap_interval = is_crowded_ ? 0ns : gap_pace_.interval();
       poll.catch_up = catch_up_of(mirror);
       bytes += sender_.send(receiver, poll);
     }
     if (due(mirror, now) <= now) {
-      Message message = mirror.next_message(timer_.released(), now);
+      Message message = mirror.next_message(timer_.released(), now, lag_);
       const Mailbox::Entry* next = mirror.next_to_clear();
       if (auto* ops = std::get_if<proto::Ops>(&message); ops && next && next->inherited) {
         if (next->awaits_timer) ops->set_has_more(timer_.awaits_only_time());

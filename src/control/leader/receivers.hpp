@@ -8,6 +8,7 @@
 
 #include "control/leader/early_mutes.hpp"
 #include "control/leader/gap_pace.hpp"
+#include "control/leader/request_index.hpp"
 #include "control/leader/scene_timer.hpp"
 #include "control/leader/show_time_estimator.hpp"
 #include "control/show/key_server.hpp"
@@ -63,6 +64,12 @@ class Receivers {
   SceneTimer& timer() { return timer_; }
   const SceneTimer& timer() const { return timer_; }
 
+  /// Those that have a receipt or an entry of that request, and perhaps a few others.
+  std::set<Uid> may_know(RequestKey request, std::uint64_t digest) const { return requests_.find(request, digest); }
+
+  /// In the order of their uids, all with outputs that have not been live under this leader or are in doubt.
+  const std::vector<const Mirror*>& unsettled() const;
+
   /// A receiver that has not been live under this leader. Null if there is none.
   const Mirror* unheard() const;
 
@@ -82,6 +89,7 @@ class Receivers {
   bool may_have_more(const Mirror& mirror) const {
     return mirror.may_have_more() || (is_cut_off_ && mirror.may_have_changed_leader());
   }
+  std::vector<const Mirror*> those_that_may_have_more() const;
 
   /// Whether the links have room for these streams. If they may not, because of unheard receivers, `unheard` says so.
   struct Room {
@@ -109,8 +117,14 @@ class Receivers {
   void keep_room_of(const std::function<std::map<Uid, Streams>()>& leaving);
 
   /// `receiver` must have a mirror.
-  void hear(Leg leg, Uid receiver, Message&& message, LocalTime arrived, LocalTime now);
+  void hear(Leg leg, Uid receiver, Message&& message, std::uint64_t digest, LocalTime arrived, LocalTime now);
+  /// Whether its latest status has that digest. The other leg's copy then need not be decoded.
+  bool has_status(Uid receiver, std::uint64_t digest) const;
+  void hear_status_again(Leg leg, Uid receiver, LocalTime arrived);
   void note_missing_pieces(Uid receiver);
+
+  /// See Backoff::note_sent().
+  void set_lag(Duration lag) { lag_ = lag; }
 
   /// It sends only from here, and only Polls unless it `may_lead`.
   LocalTime run(bool may_lead, LocalTime now);
@@ -139,12 +153,13 @@ class Receivers {
   std::string doubt_of_names(const proto::Op& op) const;
 
  private:
-  void hear(Leg leg, Mirror& mirror, Status&& status, LocalTime arrived, LocalTime now);
+  void hear(Leg leg, Mirror& mirror, Status&& status, std::uint64_t digest, LocalTime arrived, LocalTime now);
   void hear(Leg leg, Mirror& mirror, const proto::TableReport& report, LocalTime arrived, LocalTime now);
   void tell(const Mirror& mirror, const std::vector<Incident>& incidents, LocalTime now);
   void note_old_store();
   std::set<Uid> doubt_the_silent(LocalTime now);
   void touch(Uid receiver);
+  void unsettle_all();
   void learn_sources(const Mirror& mirror) const;
   void claim(const Mirror& mirror);
   LocalTime update_catch_up(LocalTime now);
@@ -184,6 +199,8 @@ class Receivers {
   bool is_crowded_ = false;
   GapPace gap_pace_;
   Mirrors mirrors_;
+  RequestIndex requests_;
+  mutable std::vector<const Mirror*> unsettled_;
   Contents unclaimed_;  ///< the store's records of receivers that the show lacks, until a version brings them
   std::map<Uid, Streams> leaving_;
   Admission admission_;
@@ -208,6 +225,7 @@ class Receivers {
   std::deque<Uid> outbox_;
   std::set<Uid> in_outbox_;
   LocalTime line_free_;
+  Duration lag_{};
   mutable std::set<Uid> touched_;  ///< those that may have something to save
   std::set<Uid> saving_;
 };

@@ -102,9 +102,10 @@ Reply Requests::submit(const Request& request, const std::string& obstacle, Loca
   if (is_logged) return *logged;
   if (!obstacle.empty() && !is_of_mutes(request)) return unavailable(obstacle);
   // The register does not say which receivers have a request that succeeded, so that goes the way of any retry.
-  const bool may_be_lacking = !is_apply && show_.applies().has_succeeded(asked.key, asked.digest) &&
+  const Applies& applies = std::as_const(show_).applies();
+  const bool may_be_lacking = !is_apply && applies.has_succeeded(asked.key, asked.digest) &&
                               (request.is_known_to_be_open() || trace(asked).is_found);
-  const auto recorded = may_be_lacking ? std::nullopt : show_.applies().lookup(asked.key, asked.digest, now);
+  const auto recorded = may_be_lacking ? std::nullopt : applies.lookup(asked.key, asked.digest, now);
   // The register outlives the log, and its answer starts nothing.
   const bool is_recorded = recorded && recorded->refusal != Refusal::id_reused;
   if (is_stale && !is_recorded) return unavailable("its ticket is stale: send it again with the ticket of this reply");
@@ -127,7 +128,8 @@ Requests::Traces Requests::trace(const Try& asked) const {
   std::size_t converted_parts = 0;
   bool is_carried_out = false;
   bool has_receipt = false;
-  for (const auto& [uid, mirror] : receivers_.mirrors()) {
+  for (const Uid uid : receivers_.may_know(asked.key, asked.digest)) {
+    const Mirror& mirror = receivers_.at(uid);
     const Receipt* receipt = mirror.receipt(asked.key, asked.digest);
     const Mailbox::Entry* entry = mirror.mailbox().find(asked.key, asked.digest);
     traces.is_found |= receipt || entry;
@@ -220,8 +222,9 @@ std::string Requests::who_must_be_heard(const Try& asked, const Parts& parts) co
                            ? "if it is a new request, give it a new id, or run its command without --id"
                            : "if it is a new request, send it with a ticket, or with no id";
   const auto is_this_leaders = [](const auto& it) { return it.second.op.request() != 0 && !it.second.inherited; };
-  for (const auto& [uid, mirror] : receivers_.mirrors()) {
-    if (!receivers_.may_have_more(mirror)) continue;
+  for (const Mirror* each : receivers_.those_that_may_have_more()) {
+    const Mirror& mirror = *each;
+    const Uid uid = mirror.device().uid;
     const bool has_a_part = parts.size() > 1 && parts.contains(uid);
     // The others would take a retry after what has been asked since, and this receiver may have taken it before.
     if (may_be_a_copy || (has_a_part && outcomes_.is_retry(asked.key) &&

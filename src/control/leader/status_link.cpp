@@ -50,6 +50,10 @@ StatusLink::News StatusLink::hear(Leg leg, Status&& status, LocalTime arrived, L
   return new_life ? News::new_life : News::fresh;
 }
 
+void StatusLink::hear_again(Leg leg, LocalTime arrived) {
+  if (std::exchange(sequence_[leg], status_->sequence) < status_->sequence) heard_[leg] = arrived;
+}
+
 bool StatusLink::reachable(Leg leg, LocalTime now) const { return heard_[leg] && now - *heard_[leg] < kSilence; }
 
 std::optional<ShowTime> StatusLink::device_time(LocalTime now) const {
@@ -114,13 +118,13 @@ LocalTime StatusLink::due(bool wants_news) const {
   return std::max(next, status_at_ + kSilence);
 }
 
-Poll StatusLink::poll(LocalTime now) {
+Poll StatusLink::poll(LocalTime now, Duration lag) {
   if (std::exchange(is_new_poll_, false)) {
     ++count_;
     unanswered_since_ = now;
     repeat_.restart();
   }
-  repeat_.note_sent(now);
+  repeat_.note_sent(now, lag);
   is_prompted_ = false;
   return {{controller_, count_}, status_ ? status_->device : 0, incidents_taken_};
 }

@@ -23,6 +23,12 @@ class StatusLink {
 
   News hear(Leg leg, Status&& status, LocalTime arrived, LocalTime now);
 
+  /// Of the message that held status().
+  void set_digest(std::uint64_t digest) { digest_ = digest; }
+  bool has_digest(std::uint64_t digest) const { return status_ && digest == digest_; }
+  /// In place of hear(), for another copy of that message.
+  void hear_again(Leg leg, LocalTime arrived);
+
   /// While a long status lacks pieces, a Poll is repeated without backing off.
   void note_missing_pieces() { repeat_.hurry(); }
 
@@ -61,13 +67,14 @@ class StatusLink {
 
   /// When a Poll should next be sent. `wants_news` if something waits for a status, which may have been lost.
   LocalTime due(bool wants_news) const;
-  Poll poll(LocalTime now);
+  Poll poll(LocalTime now, Duration lag);
 
  private:
   void take(Incident incident, std::vector<Incident>& taken);
 
   Life controller_;
   std::optional<Status> status_;
+  std::uint64_t digest_ = 0;
   LocalTime status_at_;
   LocalTime status_read_at_;
   PerLeg<std::uint64_t> sequence_;

@@ -162,7 +162,7 @@ LocalTime Distributor::send(LocalTime now) {
     std::optional<proto::ShowDirective> directive = box.is_in_reach(now) ? directive_for(box) : std::nullopt;
     Duration& backoff = timers_[holder].backoff;
     backoff = directive ? std::clamp<Duration>(2 * backoff, kFirstRepeat, kSlowestRepeat) : 0ns;
-    schedule(holder, directive ? now + backoff : LocalTime::never());
+    schedule(holder, directive ? now + lag_ + backoff : LocalTime::never());
     if (directive)
       line_free_ += byte_time_ * static_cast<std::int64_t>(transport_.send(holder, std::move(*directive), box.signer));
   }

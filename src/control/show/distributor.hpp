@@ -45,6 +45,8 @@ class Distributor {
   /// While it is held back, boxes are only asked for their copies.
   void hold_back(bool is_held, LocalTime now);
 
+  /// See Backoff::note_sent().
+  void set_lag(Duration lag) { lag_ = lag; }
   LocalTime send(LocalTime now);
 
  private:
@@ -78,6 +80,7 @@ class Distributor {
   std::set<std::pair<LocalTime, Holder>> agenda_;
   Duration byte_time_ = Plant::kLeastByteTime;
   LocalTime line_free_;
+  Duration lag_{};
 };
 
 }  // namespace corvane::control

@@ -48,6 +48,7 @@ class ShowLeader {
   bool hear(Leg leg, ControlTransport::Signer signer, proto::ShowReport&& report, LocalTime now);
   void hear(Uid node, const StatusReport& report, LocalTime now) { switches_.hear(node, report.saved_settings, now); }
   void note_table(Uid device) { latest_.note_table(device); }
+  void set_lag(Duration lag) { distributor_.set_lag(lag); }
   LocalTime run(LocalTime now);
   /// In place of run(). It keeps the views up to date, and changes nothing.
   LocalTime stand_by(LocalTime now);

@@ -165,7 +165,6 @@ const proto::Share* Table::share(std::string_view scene) const {
 }
 
 const proto::Receipt* Table::receipt(RequestKey request, std::uint64_t digest) const {
-  constexpr RequestKey kLegacyBits = (RequestKey{1} << 44) - 1;
   for (const RequestKey id : {request ^ digest, request}) {
     if (const proto::Row* row = find(Kind::kReceipt, id)) return &row->receipt();
     const proto::Row* old = find(Kind::kReceipt, id & kLegacyBits);

@@ -53,6 +53,8 @@ class Table {
   using Key = std::pair<Kind, std::uint64_t>;
 
   static constexpr std::size_t kMostShares = 256;
+  /// A receipt from format 3 has only these of its request's key.
+  static constexpr RequestKey kLegacyBits = (RequestKey{1} << 44) - 1;
   static constexpr std::size_t kMostReceipts = 4224;
 
   // ---- Reading. A pointer lasts until its row changes.
