@@ -20,6 +20,9 @@ constexpr std::uint64_t kReadingsToAPicture = 4;
 
 constexpr Duration kNoticeInterval = 200ms;
 
+/// A controller that is running has confirmed a device by then, and it plays nothing for a second.
+constexpr Duration kBeforeAskingKeepers = 300ms;
+
 void pace_catching_up(std::vector<MediaEngine::Sending>& senders, media::CatchUpLimits limits) {
   double audio = 0;
   double video = 0;
@@ -50,6 +53,7 @@ Device::Device(const DeviceConfig& config, const platform::Platform& platform, p
   platform::MediaThread* standby = platform_.media_thread ? platform_.media_thread->standby() : nullptr;
   if (standby != nullptr) standby->start(engine_.add_standby(*standby));
   receiver_.set_plant_id(platform_.keys.ring().plant_id);
+  if (!config.sends_files) latest_.ask_nothing_before(platform_.clock.now() + kBeforeAskingKeepers);
   reconfigure(config);
   if (platform_.media_thread) platform_.media_thread->start(engine_);
 }
@@ -85,6 +89,7 @@ void Device::reconfigure(const DeviceConfig& config) {
   receiver_.set_has_controller(has_controller_);
   own_latencies_ = config.own_latencies;
   show_version_ = config.show_version;
+  sends_files_ = config.sends_files;
   receiver_.set_latency(config.latency, config.latency_change, config.show_version, config.own_latency);
   set_senders(config);
   if (!config.keeper) {
@@ -186,10 +191,12 @@ void Device::hear_keeper(const control::proto::LatestStates& page) {
 }
 
 /// A device that a leader has confirmed asks only if it is out of step with a neighbour, and cannot follow that one.
+/// One with no table is silent whatever the keepers know, unless it sends files.
 LocalTime Device::ask_keepers() {
   const LocalTime now = platform_.clock.now();
   const bool is_confirmed = keeper_->is_confirmed();
-  if (is_confirmed && !missed_latency_.is_unresolved(now)) {
+  const bool has_nothing_to_check = !sends_files_ && !keeper_->table().has_rows(control::Table::Kind::kShow);
+  if (is_confirmed ? !missed_latency_.is_unresolved(now) : has_nothing_to_check) {
     latest_.rest();
   } else if (const PerLeg<bool> legs = latest_.take_questions(keeper_->has_played(), now); legs.red || legs.blue) {
     send_notice({0, 0, 0, kAsksKeepers}, show_, platform_.keys.ring(), network_, legs);

@@ -34,6 +34,7 @@ struct DeviceConfig {
   media::CatchUpLimits catch_up{};
   ChannelLabels labels{};  ///< of the announced streams
   Uid show = 0;
+  bool sends_files = false;
 };
 
 /// This is its control side, which tells a MediaEngine what to do. It sends and plays nothing until it has show time.
@@ -123,6 +124,7 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   LocalTime next_notice_;  ///< of its latency, at the earliest
   bool owes_notice_ = false;
   bool has_asked_ = false;
+  bool sends_files_ = false;
   media::LatencyRange own_latencies_;
   bool has_controller_;
   std::optional<bool> was_unlocked_;  ///< when a media thread was last woken for that

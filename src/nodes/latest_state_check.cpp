@@ -14,7 +14,7 @@ PerLeg<bool> LatestStateCheck::take_questions(bool has_played, LocalTime now) {
   interval_ = has_played ? kAfterwards : kWhileStarting;
   PerLeg<bool> asks{};
   for (const Leg leg : kLegs) {
-    if (ask_at_[leg] == LocalTime::never()) ask_at_[leg] = now + notice_delay(device_);
+    if (ask_at_[leg] == LocalTime::never()) ask_at_[leg] = std::max(now, first_question_) + notice_delay(device_);
     asks[leg] = now >= ask_at_[leg];
     if (asks[leg]) hear_question(leg, now);
   }
@@ -22,7 +22,8 @@ PerLeg<bool> LatestStateCheck::take_questions(bool has_played, LocalTime now) {
 }
 
 void LatestStateCheck::hear_question(Leg leg, LocalTime now) {
-  if (ask_at_[leg] != LocalTime::never()) ask_at_[leg] = now + interval_ + notice_delay(device_);
+  if (ask_at_[leg] != LocalTime::never())
+    ask_at_[leg] = std::max(now + interval_, first_question_) + notice_delay(device_);
 }
 
 void LatestStateCheck::rest() {

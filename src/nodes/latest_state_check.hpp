@@ -17,6 +17,9 @@ class LatestStateCheck {
  public:
   explicit LatestStateCheck(Uid device) : device_(device) {}
 
+  /// Every answer goes to every device, so one that can wait gives a controller until then to confirm it.
+  void ask_nothing_before(LocalTime time) { first_question_ = time; }
+
   /// Which legs to ask on now. On each leg, one device asks for all.
   PerLeg<bool> take_questions(bool has_played, LocalTime now);
   LocalTime due() const { return std::min(ask_at_.red, ask_at_.blue); }
@@ -37,6 +40,7 @@ class LatestStateCheck {
 
  private:
   Uid device_;
+  LocalTime first_question_;
   Duration interval_{};
   PerLeg<LocalTime> ask_at_{LocalTime::never(), LocalTime::never()};
 

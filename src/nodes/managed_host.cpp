@@ -20,6 +20,11 @@ platform::Platform with_disk(const platform::Platform& platform, platform::Disk&
   return copy;
 }
 
+bool sends_files(const control::NodeSettings& settings) {
+  return settings.has_controller &&
+         std::ranges::any_of(settings.inputs, [](const control::Input& it) { return !it.wav.empty(); });
+}
+
 }  // namespace
 
 ManagedHost::ManagedHost(ManagedHostConfig config, const platform::Platform& platform, platform::Network& network)
@@ -181,6 +186,7 @@ DeviceConfig ManagedHost::device_config(const control::NodeSettings& settings) c
   config.uid = settings.uid;
   config.show = settings.show.uid;
   config.show_version = settings.show.version;
+  config.sends_files = sends_files(settings);
   config.catch_up = settings.catch_up;
   config.own_latency = settings.own_latency;
   config.own_latencies = settings.own_latencies;
@@ -219,8 +225,7 @@ void ManagedHost::follow(control::NodeSettings settings) {
   } else {
     grandmaster_->reconfigure(settings.timing, addresses_.peers());
   }
-  sends_files_ = settings.has_controller &&
-                 std::ranges::any_of(settings.inputs, [](const control::Input& it) { return !it.wav.empty(); });
+  sends_files_ = sends_files(settings);
   if (!sends_files_) files_.rest();
   running_ = std::move(settings);
 }

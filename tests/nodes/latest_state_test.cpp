@@ -120,6 +120,16 @@ TEST_F(AKeeper, AnswersSixHundredRacksThatStartTogetherAtTheCostOfOne) {
   EXPECT_LT(pages_, 5 * 25);
 }
 
+TEST(AStartingDevice, LeavesAControllerTimeToConfirmItThoughItHearsAnotherAsk) {
+  const LocalTime start = LocalTime{} + 1h;
+  LatestStateCheck check(1);
+  check.ask_nothing_before(start + 300ms);
+  EXPECT_FALSE(check.take_questions(false, start).red);
+  check.hear_question(Leg::red, start);
+  EXPECT_FALSE(check.take_questions(false, start + 299ms).red);
+  EXPECT_TRUE(check.take_questions(false, start + 420ms).red);
+}
+
 TEST_F(AKeeper, WritesTwiceASecondAtMostAndHoldsOnlyThePresentDevices) {
   for (Uid change = 1; change <= 10'000; ++change) {
     if (change % 10 == 0) ++list_;

@@ -22,6 +22,7 @@ constexpr Duration kSaveRetry = 500ms;
 constexpr Duration kProofWait = 150ms;
 /// How long after its first show time a rack waits for the rest of what it has missed.
 constexpr Duration kBacklogWait = 200ms;
+constexpr Duration kTimeToAskKeepers = 400ms;
 /// When so many reports in a row have missed a network, no proof is likely.
 constexpr std::uint64_t kMostReportsOnOneLeg = 8;
 /// How far the leader's idea of show time may be ahead of a receiver's.
@@ -401,6 +402,9 @@ LocalTime RouteClient::follow_table(LocalTime now, std::optional<media::SampleTi
   if (sample && !is_table_confirmed_ && !inbox_.ops.empty() && inbox_.ops.front().batch() <= inbox_.released)
     fire_cues_until(*sample);
   if (sample && !patience_ends_) patience_ends_ = now + kPatience;
+  // A device with no table has not asked the keepers, and the mirror that it has been offered may be old.
+  if (std::exchange(was_blank_, is_blank(table_)) && !was_blank_ && patience_ends_)
+    patience_ends_ = std::max(*patience_ends_, now + kTimeToAskKeepers);
   if (has_missed_more && !is_table_confirmed_) return backlog_wait_ends_;
   if (!is_table_confirmed_ && !(patience_ends_ && now >= *patience_ends_))
     return patience_ends_.value_or(LocalTime::never());

@@ -154,6 +154,7 @@ class RouteClient {
   Table file_table_;
   bool has_outputs_ = false;
   bool is_outdated_ = false;
+  bool was_blank_ = false;
   bool lacks_table_ = false;  ///< so the routes that the switcher follows are silent
   bool must_follow_ = true;   ///< the switcher has yet to be told of a change
   bool must_prove_ = false;
