@@ -137,8 +137,7 @@ TEST_F(LargeRequests, ASnapshotOfTheScenesLeavesMostOfTheWorkForLaterAndKeepsIts
   }
 }
 
-// tests/bugs/an-edit-of-the-show-holds-up-a-mute
-TEST_F(LargeRequests, DISABLED_ScenesMakeNoTurnOfAnApplyMuchLonger) {
+TEST_F(LargeRequests, ScenesMakeNoTurnOfAnApplyMuchLonger) {
   const auto work_of_an_apply = [&](int delay) {
     const Blob file = model.edited_file([&](Plant& plant) { plant.devices[0].delay_samples = delay; });
     return longest_turn_of(request(ApplyShow{file}));

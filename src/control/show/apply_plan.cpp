@@ -84,8 +84,7 @@ class LossFinder {
   /// Returns the part that still fits.
   std::optional<Use> fit(const Use& use, const Loss& where) {
     if (!use.source) return std::nullopt;
-    next_.learn({*use.source});
-    const Plant::Stream* stream = same_in(next_, use.source->stream);
+    const Plant::Stream* stream = successor_of(*use.source);
     if (!device_ || !stream) {
       lose(use, use.feed.outputs, where, (device_ ? use.source->name : old_.name) + " is removed");
       return std::nullopt;
@@ -102,6 +101,13 @@ class LossFinder {
     return part ? std::optional(Use{*part, use.source}) : std::nullopt;
   }
 
+  /// Whether every route of `source` that fits the receiver now will still fit it.
+  bool spares(const Source* source) {
+    const Plant::Stream* stream = source ? successor_of(*source) : nullptr;
+    return stream && stream->source.stream.format == source->stream.format && device_ &&
+           device_->outputs >= old_.outputs && device_->displays == old_.displays;
+  }
+
   void displace(const Use& live, const Use& added) {
     if (live.agrees_with(added)) return;
     for (const Feed& lost : within({live.feed}, added.feed.outputs))
@@ -109,6 +115,14 @@ class LossFinder {
   }
 
  private:
+  /// It is looked up once, since each of a receiver's scenes may have it on every output.
+  const Plant::Stream* successor_of(const Source& source) {
+    const auto [known, is_new] = successors_.try_emplace(&source);
+    if (!is_new) return known->second;
+    next_.learn({source});
+    return known->second = same_in(next_, source.stream);
+  }
+
   void lose(const Use& use, Span outputs, Loss loss, std::string why) {
     loss.receiver = old_.name;
     loss.output = outputs.first;
@@ -122,6 +136,7 @@ class LossFinder {
   const Plant& next_;
   const Plant::Device* device_;
   std::vector<Loss>& losses_;
+  std::map<const Source*, const Plant::Stream*> successors_;
 };
 
 void fit_cues_and_shares(const Table& table, LossFinder& finder) {
@@ -136,7 +151,8 @@ void fit_cues_and_shares(const Table& table, LossFinder& finder) {
     }
   }
   for (const proto::Share* share : table.shares()) {
-    for (const proto::Route& route : share->routes()) finder.fit(use_of(table, route), {.scene = share->scene()});
+    const Loss where{.scene = share->scene()};
+    for (const proto::Route& route : share->routes()) finder.fit(use_of(table, route), where);
   }
 }
 
@@ -156,8 +172,11 @@ void fit_backups(const Table& table, const Plant& next, LossFinder& finder) {
     if (same_backup(outgoing[index], live[index])) set_backup(outgoing[index]);
   }
   fit(outgoing, {});
+  const auto may_lose_backup = [&](const proto::Route& it) {
+    return it.backup() != 0 && !finder.spares(table.source(it.backup()));
+  };
   for (const proto::Share* share : table.shares()) {
-    if (std::ranges::any_of(share->routes(), &proto::Route::backup))
+    if (std::ranges::any_of(share->routes(), may_lose_backup))
       fit(outputs_of(table, *share), {.scene = share->scene()});
   }
   for (const auto& [cue, change] : armed_changes(table)) {
