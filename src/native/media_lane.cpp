@@ -104,9 +104,7 @@ void MediaLane::serve() {
   if (task_ != nullptr) is_standby_ ? stand_by() : take_turn(wait());
   is_serving_.store(false, std::memory_order_release);
   if (task_ != nullptr) return;
-  pollfd event = wake_.to_watch();
-  wait_for({&event, 1}, kLongestSleep);
-  wake_.clear();
+  if (wake_.sleep_until(machine_now() + kLongestSleep)) wake_.clear();
   due_ = turn_due_ = {};
 }
 
@@ -130,16 +128,17 @@ bool MediaLane::wait() {
   for (const Leg leg : kLegs) {
     if (!resting) until = std::min(until, legs_[leg]->watch(watched_));
   }
-  wait_for(watched_, until - machine_now());
+  if (watched_.size() > 1) wait_for(watched_, until - machine_now());
+  if (watched_.size() > 1 ? watched_.front().revents != 0 : wake_.sleep_until(until)) wake_.clear();
   return resting;
 }
 
 // Most looks find the first lane on time, and leave the engine alone.
 void MediaLane::stand_by() {
-  watched_.assign(1, wake_.to_watch());
-  wait_for(watched_, std::min(due_ - now(), kLongestSleep) - (machine_now() - witness_.now()));
+  const bool is_woken = wake_.sleep_until(witness_.now() + std::min(due_ - now(), kLongestSleep));
+  if (is_woken) wake_.clear();
   witness_.move_to(machine_now());
-  if (watched_.front().revents != 0 || now() >= turn_due_ || is_first_lane_overdue()) {
+  if (is_woken || now() >= turn_due_ || is_first_lane_overdue()) {
     take_turn(true);
     look_interval_ = std::min(due_ - now(), kLongestSleep);
     turn_due_ = look_interval_ > 0ns ? now() + kLongestSleep : now();
@@ -160,7 +159,6 @@ bool MediaLane::is_first_lane_overdue() {
 }
 
 void MediaLane::take_turn(bool has_rested) {
-  if (watched_.front().revents != 0) wake_.clear();
   Haul all;
   for (const Leg leg : kLegs) {
     all += is_standby_ ? legs_[leg]->collect_as_standby(*this)

@@ -14,7 +14,7 @@ std::optional<wire::Frame> open_frame(Bytes bytes) {
 
 TrueTime MemoryMediaLeg::watch(std::vector<pollfd>& watched) {
   ports::MemoryLink* link = links_.get().link.get();
-  if (link == nullptr) return TrueTime::never();
+  if (link == nullptr || links_.get().joins->list().empty()) return TrueTime::never();
   watched.push_back(link->media_bell().to_watch());
   link->media_bell().arm();
   has_armed_bell_ = true;

@@ -1,4 +1,4 @@
-// Ends another thread's poll(), without waiting for that thread.
+// Ends another thread's sleep, without waiting for that thread.
 #pragma once
 
 #include <poll.h>
@@ -6,30 +6,30 @@
 
 #include <atomic>
 
-#include "base/assert.hpp"
+#include "evidence/true_time.hpp"
 #include "native/system.hpp"
 
 namespace corvane::native {
 
+/// One thread sleeps, either in a poll() of to_watch() or in sleep_until().
 class WakeEvent {
  public:
   /// From any thread. Only the first call since the last clear() makes a system call.
-  void raise() {
-    if (!is_raised_.exchange(true)) CORVANE_ASSERT(eventfd_write(event_.number(), 1) == 0);
-  }
+  void raise();
 
   pollfd to_watch() const { return {.fd = event_.number(), .events = POLLIN}; }
 
+  /// Cheaper than a poll(), for a thread that waits for nothing else. True if the event is raised.
+  bool sleep_until(TrueTime until);
+
   /// For the woken thread, before it looks for what is new.
-  void clear() {
-    eventfd_t count = 0;
-    eventfd_read(event_.number(), &count);
-    is_raised_.exchange(false);
-  }
+  void clear();
 
  private:
+  enum State : std::uint32_t { lowered, raised, slept_on };
+
   Descriptor event_{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
-  std::atomic<bool> is_raised_ = false;
+  std::atomic<State> state_ = lowered;  ///< a futex
 };
 
 }  // namespace corvane::native

@@ -295,6 +295,7 @@ TEST_F(AMemoryLeg, SendsEachLanesPacketsByARingOfItsOwnAndWakesTheSwitch) {
 }
 
 TEST_F(AMemoryLeg, IsWokenByAPacketOnlyWhileItsLaneWatches) {
+  leg.join(kStream, kOther);
   start_switch();
   const auto rings = [&](std::vector<pollfd>& watched) {
     link->media_bell().ring();
