@@ -31,7 +31,7 @@ struct Counter final : ports::Port::Receiver {
 Turn on_a_trunk(ports::Poller& poller, bool sends, std::size_t mtu) {
   const trunk::Settings settings{1, {{1}}, sends ? std::optional(kReceiver) : std::nullopt, mtu, 100ms, 4'000'000'000};
   const std::shared_ptr<ports::Port> port = trunk::UdpPorts({{}, kReceiver.port}).open(poller, "", settings).value();
-  const Turn turn = [port](Bytes frame, std::size_t count) {
+  Turn turn = [port](Bytes frame, std::size_t count) {
     const TrueTime now = native::machine_now();
     Counter counter;
     port->receive(now, 100'000, counter);

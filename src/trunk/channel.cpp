@@ -15,13 +15,18 @@ constexpr std::array<std::uint8_t, 16> kPrologue{"corvane trunk 1"};
 constexpr std::size_t kTypeAt = sizeof(Number);
 constexpr std::size_t kFieldAt = kTypeAt + 1;  ///< a hello's name for its key, or the counter of data
 constexpr std::size_t kHeaderBytes = kFieldAt + 8;
-constexpr std::size_t kHelloHeaderBytes = kHeaderBytes + 1;
+constexpr std::size_t kSuiteAt = kHeaderBytes;
+constexpr std::size_t kTokenAt = kSuiteAt + 1;
+constexpr std::size_t kHelloHeaderBytes = kTokenAt + 16;
 constexpr std::size_t kEchoBytes = 16;
 
 /// The listener may have restarted. If it has only stalled, the old session goes on.
 constexpr Duration kSilenceBeforeCalling = 500ms;
 constexpr Duration kBetweenHellos = 100ms;
 constexpr Duration kBetweenKeys = 1s;
+
+/// To find that a hello is false takes some tens of microseconds, of the thread that carries every trunk.
+constexpr Duration kBetweenFalseHellos = 1ms;
 
 /// So that a stranger's hello costs little work.
 std::uint64_t name_of(const Key& key) {
@@ -35,6 +40,19 @@ Token token_in(Bytes bytes) {
   Token token{};
   copy_bytes(bytes.first(token.size()), token.data());
   return token;
+}
+
+/// So that the handshake vouches for the token, and for all else that a hello has in the clear.
+auto prologue_of(Bytes hello) {
+  std::array<std::uint8_t, kPrologue.size() + kHelloHeaderBytes> prologue{};
+  copy_bytes(hello.first(kHelloHeaderBytes), copy_bytes(kPrologue, prologue.data()));
+  return prologue;
+}
+
+std::array<std::uint8_t, 2> payload_of(std::size_t mtu) {
+  std::array<std::uint8_t, 2> payload{};
+  store_be(payload.data(), static_cast<std::uint16_t>(mtu));
+  return payload;
 }
 
 Bytes echo_of(Bytes hello) { return hello.subspan(kHelloHeaderBytes, kEchoBytes); }
@@ -59,7 +77,7 @@ Channel::Channel(Number number, std::vector<Key> keys, std::optional<wire::Endpo
 std::optional<Bytes> Channel::receive(Bytes datagram, wire::Endpoint from, LocalTime arrived) {
   const bool is_ours = datagram.size() > kHeaderBytes && load_be<Number>(datagram.data()) == number_;
   if (is_ours && static_cast<Type>(datagram[kTypeAt]) == Type::data) return hear_data(datagram, from, arrived);
-  if (!is_ours || !(calls_ ? hear_answer(datagram, arrived) : hear_hello(datagram, from))) ++counts_.forged;
+  if (!is_ours || !(calls_ ? hear_answer(datagram, arrived) : hear_hello(datagram, from, arrived))) ++counts_.forged;
   return std::nullopt;
 }
 
@@ -69,8 +87,7 @@ void Channel::tend(LocalTime now) {
   if (!calls_ || (heard_at_ && now - *heard_at_ < kSilenceBeforeCalling)) return;
   if (!call_) return call(Suite::chacha_poly, {}, now);
   if (now < call_->again_at) return;
-  const bool has_other_ways = keys_.size() > 1 || static_cast<Suite>(call_->hello[kHeaderBytes]) != Suite::chacha_poly;
-  if (has_other_ways && now - call_->began >= kBetweenKeys) {
+  if (keys_.size() > 1 && now - call_->began >= kBetweenKeys) {
     std::rotate(keys_.begin(), keys_.begin() + 1, keys_.end());
     return call(Suite::chacha_poly, {}, now);
   }
@@ -80,16 +97,17 @@ void Channel::tend(LocalTime now) {
 }
 
 void Channel::call(Suite suite, const Token& token, LocalTime now) {
-  call_ = Call{{suite, keys_.front(), kPrologue, random_key()}, {}, now, now + kBetweenHellos};
-  std::array<std::uint8_t, sizeof(Token) + 2> payload{};
-  store_be(copy_bytes(token, payload.data()), static_cast<std::uint16_t>(mtu_));
-  ByteWriter out(call_->hello);
+  Hello hello{};
+  ByteWriter out(hello);
   out(number_, Type::hello, name_of(keys_.front()), suite);
-  call_->handshake.write(payload, out.take(payload.size() + Handshake::kOverhead));
-  transport_.send_now(*peer_, call_->hello);
+  out.append(token);
+  Handshake handshake(suite, keys_.front(), prologue_of(hello), random_key());
+  handshake.write(payload_of(mtu_), MutableBytes(hello).subspan(kHelloHeaderBytes));
+  call_ = Call{handshake, hello, now, now + kBetweenHellos};
+  transport_.send_now(*peer_, hello);
 }
 
-bool Channel::hear_hello(Bytes hello, wire::Endpoint from) {
+bool Channel::hear_hello(Bytes hello, wire::Endpoint from, LocalTime arrived) {
   if (hello.size() != sizeof(Hello) || static_cast<Type>(hello[kTypeAt]) != Type::hello) return false;
   const auto key = std::ranges::find(keys_, load_be<std::uint64_t>(&hello[kFieldAt]), name_of);
   if (key == keys_.end()) return false;
@@ -97,25 +115,23 @@ bool Channel::hear_hello(Bytes hello, wire::Endpoint from) {
     transport_.send_now(from, offer_->welcome);
     return true;
   }
-  // A hello in a suite that this end lacks is for an earlier machine at this address.
-  const auto suite = static_cast<Suite>(hello[kHeaderBytes]);
-  if (suite > best_) return false;
-  Handshake handshake(suite, *key, kPrologue, random_key());
-  std::array<std::uint8_t, sizeof(Token) + 2> payload{};
-  if (!handshake.read(hello.subspan(kHelloHeaderBytes), payload)) return false;
-
-  Offer offer{token_in<Hello>(hello)};
-  const bool is_fresh = token_in<Token>(payload) == token_;
-  ByteWriter out(offer.welcome);
+  const auto suite = static_cast<Suite>(hello[kSuiteAt]);
+  const bool is_fresh = suite <= best_ && token_in<Token>(hello.subspan(kTokenAt)) == token_;
+  Welcome answer{};
+  ByteWriter out(answer);
   out(number_, is_fresh ? Type::welcome : Type::retry);
   out.append(echo_of(hello));
   if (is_fresh) {
-    const std::size_t mtu = std::min<std::size_t>(mtu_, load_be<std::uint16_t>(&payload[sizeof(Token)]));
-    std::array<std::uint8_t, 2> agreed{};
-    store_be(agreed.data(), static_cast<std::uint16_t>(mtu));
-    if (mtu < kLeastMtu || !handshake.write(agreed, out.take(agreed.size() + Handshake::kOverhead))) return false;
-    offer.session = {handshake.split(), mtu};
-    offer_ = offer;
+    if (false_hello_at_ && arrived - *false_hello_at_ < kBetweenFalseHellos) return false;
+    Handshake handshake(suite, *key, prologue_of(hello), random_key());
+    std::array<std::uint8_t, 2> theirs{};
+    const bool is_true = handshake.read(hello.subspan(kHelloHeaderBytes), theirs);
+    const std::size_t mtu = std::clamp<std::size_t>(load_be<std::uint16_t>(theirs.data()), kLeastMtu, mtu_);
+    if (!is_true || !handshake.write(payload_of(mtu), out.take(theirs.size() + Handshake::kOverhead))) {
+      false_hello_at_ = arrived;
+      return false;
+    }
+    offer_ = Offer{token_in<Hello>(hello), answer, {handshake.split(), mtu}};
     token_ = token_in<Token>(random_key());
   } else {
     out.append(token_);

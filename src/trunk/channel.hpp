@@ -2,7 +2,7 @@
 // NAT. The other listens, and answers wherever the caller's newest datagram came from.
 //
 //   header:   the trunk's number (4)  type (1)
-//   hello:    header  key's name (8)  suite (1)  Noise's first message, with  token (16)  MTU (2)
+//   hello:    header  key's name (8)  suite (1)  token (16)  Noise's first message, with  MTU (2)
 //   retry:    header  the start of the hello's ephemeral key (16)  token (16)  the listener's best suite (1)
 //   welcome:  header  the start of the hello's ephemeral key (16)  Noise's second message, with  MTU (2)
 //   data:     header  counter (8)  encrypted content  tag (16)
@@ -100,7 +100,7 @@ class Channel {
   };
 
   void call(Suite suite, const Token& token, LocalTime now);
-  bool hear_hello(Bytes hello, wire::Endpoint from);
+  bool hear_hello(Bytes hello, wire::Endpoint from, LocalTime arrived);
   bool hear_answer(Bytes answer, LocalTime arrived);
   std::optional<Bytes> hear_data(Bytes datagram, wire::Endpoint from, LocalTime arrived);
   void seal(Bytes content, MutableBytes datagram);
@@ -117,6 +117,7 @@ class Channel {
   std::optional<Call> call_;
   std::optional<Offer> offer_;
   Token token_;
+  std::optional<LocalTime> false_hello_at_;
   std::vector<std::uint8_t> opened_;
   std::vector<std::uint8_t> sealed_;
   Counts counts_;

@@ -9,7 +9,8 @@
 namespace corvane::trunk {
 namespace {
 
-static_assert(kTagBytes == crypto_aead_chacha20poly1305_ietf_ABYTES && kTagBytes == crypto_aead_aes256gcm_ABYTES);
+static_assert(kTagBytes == crypto_aead_chacha20poly1305_ietf_ABYTES);
+static_assert(kTagBytes == crypto_aead_aes256gcm_ABYTES);
 
 Key sha256(std::initializer_list<Bytes> parts) {
   crypto_hash_sha256_state state;

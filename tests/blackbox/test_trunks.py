@@ -13,7 +13,7 @@ import numpy as np
 import pytest
 from deployment import MACHINES, OVERLAYS, SHOW, crew_command, deploy, deployed, servers_in
 from namespaces import LEGS, open_hall
-from pace import CONTENT, REALTIME, at_real_limits
+from pace import CONTENT, at_real_limits
 from product import CORVANE, REPOSITORY, as_file, corvane
 from sound import RATE, assert_unbroken, await_more_sound, await_sound, from_first_sound, read_so_far, write_noise
 from test_deploy_upgrade import await_success
@@ -184,9 +184,9 @@ def test_outputs_are_within_100_us_after_10_s_and_no_bound_is_false(tmp_path, pa
     assert spread < 100e3
 
 
-def play_at_a_remote_site(folder, pace, seconds, latency="300ms"):
+def play_at_a_remote_site(folder, pace, seconds):
     noise = write_noise(folder / "music.wav")
-    show = PLANT.replace('"amplifier", outputs = 6', f'"amplifier", outputs = 6, latency = "{latency}"')
+    show = PLANT.replace('"amplifier", outputs = 6', '"amplifier", outputs = 6, latency = "300ms"')
     with open_hall(folder, pace, own_mounts=True) as hall:
         path, (a, b, c) = start_plant(hall, show, WITH_A_REMOTE_SITE, 40)
         pairs = [("c", "a"), ("c", "b"), ("a", "c")]
@@ -211,8 +211,9 @@ def test_a_remote_site_behind_nat_plays_at_300_ms_and_returns_from_a_new_address
 
 
 @pytest.mark.soak
-def test_a_remote_site_plays_for_ten_minutes(tmp_path):
-    play_at_a_remote_site(tmp_path, REALTIME, 600)
+@at_real_limits
+def test_a_remote_site_plays_for_ten_minutes(tmp_path, pace):
+    play_at_a_remote_site(tmp_path, pace, 600)
 
 
 # ---- A rehearsal

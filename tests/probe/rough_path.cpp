@@ -38,8 +38,8 @@ class Path {
     const auto port = static_cast<std::uint16_t>(std::stoi(words.at(5)));
     for (const std::string& pair : std::span(words).subspan(6)) {
       const auto ends = split(pair, '=');
-      doors_.push_back({open_socket({wire::parse_ipv4(ends.at(0)).value(), port}),
-                        {wire::parse_ipv4(ends.at(1)).value(), port}});
+      doors_.push_back(
+          {open_socket({wire::parse_ipv4(ends.at(0)).value(), port}), {wire::parse_ipv4(ends.at(1)).value(), port}});
     }
   }
 

@@ -34,20 +34,20 @@ struct Vector {
 // From the public-domain vectors of Cacophony (vectors/cacophony.txt). Both have the same keys and payloads.
 const Vector kVectors[] = {{Suite::chacha_poly,
                             "f4d03dc34495c95729ea6de9e1b59004b59733102488b3e24bc441e0be208eaf",
-                            {"ca35def5ae56cec33dc2036731ab14896bc4c75dbb07a61f879f8e3afa4c7944"
-                             "79b962b8aff8485742ac32f905ba45369e2465fb59e138a93d67a0d1266b6a54",
-                             "95ebc60d2b1fa672c1f46a8aa265ef51bfe38e7ccb39ec5be34069f144808843"
-                             "d6062704d5a9c422a8e834423f8c1feada7e8d0d910a1a2cd030fb584221e3",
+                            {("ca35def5ae56cec33dc2036731ab14896bc4c75dbb07a61f879f8e3afa4c7944"
+                              "79b962b8aff8485742ac32f905ba45369e2465fb59e138a93d67a0d1266b6a54"),
+                             ("95ebc60d2b1fa672c1f46a8aa265ef51bfe38e7ccb39ec5be34069f144808843"
+                              "d6062704d5a9c422a8e834423f8c1feada7e8d0d910a1a2cd030fb584221e3"),
                              "e632c3763d7669067383433197a3baddf146e9e70ad4b4e9e59e0f",
                              "64c6bee32ea91c8474bb4c21d7a700109ad45af77b29764ba5eb1e",
                              "e2fa0bed0603b62d3ccac2ecabbf3fe33f3e86514909b323361626266cb2471cc8",
                              "0c01dc9cec1fe4ddd692e8dd32188aa351088dc91183639a53b57aa4692b5ebdef8b8ca111"}},
                            {Suite::aes_gcm,
                             "9f3b1f9afd7767767b5b9d1069844a6154fdbdcc36dfb3e31c0fffc5c973d530",
-                            {"ca35def5ae56cec33dc2036731ab14896bc4c75dbb07a61f879f8e3afa4c7944"
-                             "7c37a89fc17813788d30df2d59501d6066f5f8aecc3406bbd9829f2d24a531b1",
-                             "95ebc60d2b1fa672c1f46a8aa265ef51bfe38e7ccb39ec5be34069f144808843"
-                             "2f29d79368ef9de4e1ae7a362fb05bf0ad668e026bf5714554497b3a720461",
+                            {("ca35def5ae56cec33dc2036731ab14896bc4c75dbb07a61f879f8e3afa4c7944"
+                              "7c37a89fc17813788d30df2d59501d6066f5f8aecc3406bbd9829f2d24a531b1"),
+                             ("95ebc60d2b1fa672c1f46a8aa265ef51bfe38e7ccb39ec5be34069f144808843"
+                              "2f29d79368ef9de4e1ae7a362fb05bf0ad668e026bf5714554497b3a720461"),
                              "7c01e898a6201f36aecee532e29cd0b7f8ffa29d3366ad0dce39a6",
                              "a9ff535aace3db6a1da1a7fb00fe2de2622bb373abad9fb42c00e0",
                              "6cfc49a3e65472edc2d0152abe5ce950170a8a47c959f30bd48b5f0aacf29adbfd",

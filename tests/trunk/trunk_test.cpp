@@ -219,7 +219,7 @@ TEST(Trunk, HidesItsFramesUnderFreshKeysAtEachStart) {
     cable.caller.send(udp_frame(5004, secret));
     cable.caller.trunk->flush(cable.caller.now());
     datagrams.push_back(cable.caller.queued.at(0).bytes);
-    EXPECT_TRUE(std::ranges::search(datagrams.back(), Bytes(secret).first(8)).empty());
+    EXPECT_EQ(memmem(datagrams.back().data(), datagrams.back().size(), secret.data(), 8), nullptr);
   }
   EXPECT_NE(datagrams[0], datagrams[1]);
 }
@@ -283,6 +283,22 @@ TEST(Trunk, RecordedHellosDoNotKeepACallerOut) {
       if (datagram.bytes[4] == 1) hellos.push_back(datagram);
     }
   }
+}
+
+TEST(Trunk, WorksOnOnlyOneFalseHelloInAMillisecond) {
+  Cable cable;
+  cable.caller.records = true;
+  cable.listener.start();
+  cable.caller.start();
+  cable.pass(1ms);
+  const Cable::Datagram sound = cable.caller.recorded.at(1);
+  Cable::Datagram spoilt = sound;
+  spoilt.bytes.back() ^= 1;
+  cable.hand_over(spoilt);
+  const std::size_t said = cable.listener.bytes_sent;
+  cable.hand_over(sound);
+  EXPECT_EQ(cable.listener.bytes_sent, said);
+  EXPECT_TRUE(cable.gets_carrier_within(200ms));
 }
 
 TEST(Trunk, FollowsACallerWhoseAddressChangesAndRepairsWhatWentToTheOldOne) {
