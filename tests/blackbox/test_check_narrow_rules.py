@@ -9,7 +9,7 @@ from test_check_lost_copies import mute
 from test_check_requests import SHOW, add, end_as, id_at, night, off
 from test_check_restores import crew
 from test_check_steps import UNASKED, assert_caught
-from test_check_versions import APPLY
+from test_check_versions import APPLY, trim
 
 
 @pytest.mark.parametrize("names_a_missing_output", [False, True])
@@ -125,3 +125,19 @@ def test_a_lock_is_owed_only_with_most_of_the_voters_that_a_stored_show_had_firs
     for node in added:
         forged.add("conductor", 0, "added-voter", 0, number_of(forged, node))
     assert ("amp: was not locked" in forged.check().stdout) == is_owed
+
+
+@pytest.mark.parametrize("disk", ["kept", "empty"])
+def test_a_rack_that_starts_owes_its_level_from_its_first_sound(tmp_path, disk):
+    forged = night(tmp_path, trim(3, 1), off(5, 0.5, "amp", f', disk = "{disk}"'))
+    first, [level] = forged.find("amp", "played", 5)[0], forged.find("amp", "level", 5)
+    level[0], level[6] = forged.find("amp", "started", 5)[0][0] + 10_000_000, first[9] + 480
+    assert_caught(forged, "was at 0 dB")
+
+
+def test_an_old_disk_may_not_sound_where_a_keeper_could_have_warned_it(tmp_path):
+    away = [cut(6, 5, keeper, "control") for keeper in ("gm", "desk", "wedge")]
+    forged = night(tmp_path, add(2, "click"), add(3, "dj"), add(4, "mix"), add(5, "click"), off(6.5, 4.5, "control"), *away, off(6, 0.5, "amp", ', disk = "older"'))
+    cuts = forged.find("conductor", "link-fault")
+    forged.remove("conductor", cuts + [each for each in forged.find("conductor", "fault-ended") if each[2] in {it[2] for it in cuts}])
+    assert_caught(forged, UNASKED)

@@ -29,7 +29,7 @@ def test_a_file_is_played_and_streams_with_no_input_are_silent_and_raise_an_alar
 def test_it_holds_nothing_of_the_laboratory():
     symbols = subprocess.check_output(["nm", "--demangle", RACK], text=True)
     assert "corvane::media::" in symbols
-    assert [name for name in ("physics", "sim", "rig", "netns", "checker") if f"::{name}::" in symbols] == []
+    assert [name for name in ("physics", "sim", "rig", "netns", "installed", "checker") if f"::{name}::" in symbols] == []
 
 
 def test_it_plans_a_show_and_names_the_package_that_can_rehearse_it():

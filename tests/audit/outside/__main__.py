@@ -9,8 +9,8 @@ from .plant import ROOT, SHOWS
 
 def main():
     parser = argparse.ArgumentParser(prog="outside", description=__doc__)
-    parser.add_argument("world", choices=["sim", "live", "restore", "all"],
-                        help="restore: live, and etcd loses its disks too")
+    parser.add_argument("world", choices=["sim", "live", "restore", "installed", "all"],
+                        help="restore: live, and etcd loses its disks too. installed: live, on the installed nodes")
     parser.add_argument("show", nargs="?", choices=SHOWS, default="club")
     parser.add_argument("seeds", nargs="*", type=int, default=[1])
     parser.add_argument("--out", type=pathlib.Path, default=ROOT / "out/audit")

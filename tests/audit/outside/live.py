@@ -118,11 +118,12 @@ def check_again(folder, zero):
     assert done.returncode in (0, 1), done.stderr
 
 
-def drive(show, seed, folder, restores=False):
+def drive(show, seed, folder, restores=False, installed=False):
     plant = Plant(show, folder / "show")
     record = new_record()
     etcd = Etcd(folder / "etcd") if len(plant.names("controller")) > 1 else None
     words = [plant.file, "--seed", seed, "--disks", folder / "disks"] + (["--store", etcd.url] if etcd else [])
+    words += ["--installed", "--latency-ms", 100] * installed
     try:
         with running(*words, "--out", folder, *(word for name in plant.busy for word in ("--listen", name))) as up:
             clients = work_the_night(random.Random(f"live {show} {seed}"), seed, plant, up, etcd, record, restores)

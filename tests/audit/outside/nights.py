@@ -33,7 +33,7 @@ def night(world, show, seed, out):
     if world == "sim":
         run = simulated.judge(folder, simulated.rehearse(show, seed, folder))
     else:
-        run = claims.judge(folder, live.drive(show, seed, folder, restores=world == "restore"))
+        run = claims.judge(folder, live.drive(show, seed, folder, restores=world == "restore", installed=world == "installed"))
     if world == "restore":
         live.check_again(folder, run.measured["began_unix"])
     report = json.loads((folder / "report.json").read_text())

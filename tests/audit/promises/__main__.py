@@ -18,6 +18,7 @@ from .day_answers import DayAnswers
 from .day_registers import DayRegisters
 from .day_sound import DaySound
 from .faults import MIXES
+from .installed import InstalledDay, InstalledNight
 from .monitoring import Monitoring
 from .native import NativeNight
 from .night import Night
@@ -31,7 +32,9 @@ from .venue_judge import VenueJudge
 ONLY_ADMITTED_BREACHES = 3
 WORST = ("clock_spread_ns", "echo_ms")
 NIGHTS = {"sqlite": Night, "etcd": Night, "native": NativeNight, "clocks": ClockNight, "clocks-sim": ClockNight,
-          "venue": VenueNight, "day-sqlite": Day, "day-etcd": Day, "day-native": NativeDay}
+          "venue": VenueNight, "day-sqlite": Day, "day-etcd": Day, "day-native": NativeDay,
+          "installed-sqlite": InstalledNight, "installed-etcd": InstalledNight,
+          "installed-day-sqlite": InstalledDay, "installed-day-etcd": InstalledDay}
 
 
 def judge_rig(folder):
@@ -75,7 +78,7 @@ def play(store, mix, seed, asked):
     try:
         if not asked.judge_only:
             shutil.rmtree(folder, ignore_errors=True)
-            NIGHTS[store](store.removeprefix("day-"), mix, seed, folder).drive()
+            NIGHTS[store](store.removeprefix("installed-").removeprefix("day-"), mix, seed, folder).drive()
         verdict = judge(folder)
         if not asked.keep and not verdict["check"] and all(limit for _, limit, _ in verdict["findings"]):
             for bulky in ("listen", "disks", "etcd", "show", *folder.glob("life-*")):
@@ -104,7 +107,7 @@ def tell(folder, verdict, every):
 
 def main():
     parser = argparse.ArgumentParser(prog="promises", description=__doc__)
-    parser.add_argument("store", choices=[*NIGHTS, "all"], help="native and venue are on the wall clock")
+    parser.add_argument("store", choices=[*NIGHTS, "all"], help="installed, native and venue are on the wall clock")
     parser.add_argument("mix", nargs="?", choices=MIXES, default="mixed", help="which faults")
     parser.add_argument("seeds", nargs="*", type=int, default=[1, 2, 3, 4])
     parser.add_argument("--out", type=pathlib.Path, default=ROOT / "out/promises")

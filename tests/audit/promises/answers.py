@@ -2,6 +2,7 @@
 import collections
 import itertools
 import json
+import math
 
 from outside.crew import FINAL
 from outside.run import AUDIO, S
@@ -13,6 +14,7 @@ from .truth import span
 HTTP = {"acknowledged": {200}, "pending": {202}, "unprotected": {207}, "superseded": {409}, "refused": {404, 409, 422},
         "unavailable": {307, 503}}
 EXIT = {"acknowledged": {0}, "pending": {1}, "unprotected": {3}, "superseded": {1}, "refused": {2}, "unavailable": {1}}
+LEAST_NOTICE = 0.2  # for a withdrawal
 
 
 def named(request):
@@ -55,11 +57,17 @@ class Answers:
             elif all((self.cut[pair][0] | self.cut[pair][1] | ~truth.running(pair[0]))[during].all() for pair in pairs):
                 truth.breaks("B14", f"{named(request)} is acknowledged, and {pairs} never had both networks")
 
+    def came_too_late(self, request):
+        """Whether a receiver may have switched before it could be told of this withdrawal."""
+        armed = self.registers.by_id.get(request.get("withdraws"), {})
+        due = self.truth.due(armed, armed["at_sample"]) if "at_sample" in armed else math.inf
+        return due <= request["answered"] and (due <= request["replies"][0]["got"] + LEAST_NOTICE
+                                               or self.truth.disturbed(request["asked"], due))
+
     def judge_supersession(self, request):
         """Something else must have touched one of its outputs, or taken it back. A withdrawal must have come too late."""
         truth, begin, end = self.truth, request["asked"], request["answered"]
-        armed = self.registers.by_id.get(request.get("withdraws"), {})
-        if "at_sample" in armed and truth.due(armed, armed["at_sample"]) <= end:
+        if self.came_too_late(request):
             return
         places = {key[:2] for key, writes in self.registers.writes.items() if any(w.request is request for w in writes)}
         others = [each.request for key, writes in self.registers.writes.items() if key[:2] in places for each in writes]

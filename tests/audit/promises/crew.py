@@ -19,7 +19,8 @@ HOSTILE = ["[" * 100_000, '{"edits": [' + "{}," * 60_000 + "{}]}", '{"edits": 1e
 
 def exchange(url, method, path, body=None, headers=None):
     """The status and the JSON, or 0 and nothing. A body that is a string goes as it is."""
-    connection = http.client.HTTPConnection(urllib.parse.urlsplit(url).netloc, timeout=2)
+    connect = http.client.HTTPSConnection if url.startswith("https") else http.client.HTTPConnection
+    connection = connect(urllib.parse.urlsplit(url).netloc, timeout=2)
     try:
         connection.request(method, "/api/v1" * (not path.startswith("/x-nmos")) + path,
                            body if body is None or isinstance(body, str) else json.dumps(body), headers or {})
@@ -254,7 +255,7 @@ class Crew:
         rng = self.night.rng("keys")
         while self.night.changes_keys and self.night.working(25):
             self.night.sleep(rng.uniform(8, 22))
-            corvane("key", "change", self.night.key, check=True)
+            self.night.change_keys()
             self.record["key_changes"].append(time.monotonic())
 
     def probe(self):

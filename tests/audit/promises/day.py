@@ -174,8 +174,7 @@ class Day(Night):
     clients = DayCrew
 
     def write_shows(self):
-        controllers = ["control-1", "control-2"] if self.store == "etcd" else ["control"]
-        return DayShows(self.folder / "show", self.rng("shows"), controllers, 8, [5, 20])
+        return DayShows(self.folder / "show", self.rng("shows"), self.controllers(), 8, [5, 20])
 
 
 class NativeDay(NativeNight):

@@ -18,6 +18,8 @@ MIXES = {
     "keepers": ["keepers_off", "keepers_off_and_store", "keepers_off_and_store", "blank_keeper", "draft_and_store", "draft_and_store",
                 "store_in_a_row"],
     "desks": ["sender_away", "sender_away", "waiting_swaps", "waiting_and_store", "devices", "store", "network"],
+    "switches": ["switches_in_turn", "switches_in_turn", "switch_crash_loop", "switch_crash_loop", "both_switches", "switch_and_store",
+                 "switch_and_devices", "switch_amid_request"],
     "calm": ["network"],
 }
 
@@ -29,6 +31,7 @@ class Faults:
         self.night, self.crew, self.mix, self.rng, self.spares = night, night.crew, mix, night.rng("faults"), 0
 
     def fault(self, do, lasts=None, **keys):
+        keys |= {"show": self.night.file_for(keys["node"], keys["show"])} if "show" in keys else {}
         words = [do] + [f"{key}={value}" for key, value in keys.items()] + [f"for={lasts:.2f}s"] * bool(lasts)
         reply = self.night.command("fault", *words)
         assert "targets" in reply, (words, reply)
@@ -49,7 +52,7 @@ class Faults:
         """Inverts so many bytes in a row, in the files of a node that is off."""
         self.night.sleep(0.2)
         for path in (self.night.folder / "disks").glob(name + "*" * name.endswith(".db")):
-            data = bytearray(path.read_bytes())
+            data = bytearray(path.read_bytes() if path.is_file() else b"")
             if len(data) > 200 and "corrupt" not in path.name:
                 at = self.rng.randrange(100, len(data))
                 data[at:at + count] = bytes(255 - byte for byte in data[at:at + count])
@@ -138,6 +141,38 @@ class Faults:
             self.fault("cut", lasts, link=f"{zone}-{leg}.up")
             if harm == "skew":
                 self.fault("delay", lasts, link=f"{zone}-{other}.up", traffic="audio", by="1900us")
+
+    def stop_switches(self, leg, lasts):
+        zones = self.rng.choice(["core", "near", "far", "{core,far}", "{core,near,far}"])
+        self.fault(self.rng.choice(["power-off", "power-off", "freeze"]), lasts, node=f"{zones}-{leg}")
+
+    def switches_in_turn(self):
+        """As in an upgrade: one network must carry the show again by the time that the other goes."""
+        for leg in self.rng.sample(["red", "blue"], 2):
+            self.stop_switches(leg, self.lasts())
+            self.wait(3.5)
+
+    def switch_crash_loop(self):
+        leg = self.rng.choice(["red", "blue"])
+        for _ in range(6):
+            self.stop_switches(leg, self.rng.uniform(0.02, 0.4))
+            self.wait(self.rng.uniform(0.05, 0.6))
+
+    def both_switches(self):
+        self.stop_switches("{red,blue}", self.lasts())
+
+    def switch_and_store(self):
+        self.stop_switches(self.rng.choice(["red", "blue"]), self.lasts() + 2)
+        self.store()
+
+    def switch_and_devices(self):
+        self.stop_switches(self.rng.choice(["red", "blue"]), self.lasts() + 2)
+        self.devices()
+
+    def switch_amid_request(self):
+        self.await_request(lambda each: each["kind"] in ("recall", "apply"))
+        self.stop_switches(self.rng.choice(["red", "blue"]), self.lasts())
+        self.amid_request()
 
     def split(self):
         rng, lasts = self.rng, self.lasts() + self.rng.choice([0, 4])

@@ -36,7 +36,7 @@ def launched(words, log, program=CORVANE):
 
 class Night:
     """`now` is rig time, a little late. `ticks` has (before, after, rig time), by which the judge dates the rest."""
-    clients = Crew
+    clients, world, latencies = Crew, "--lockstep", [8, 8, 11]
 
     def __init__(self, store, mix, seed, folder):
         self.store, self.mix, self.seed, self.folder, self.now, self.over = store, mix, seed, folder, 0, False
@@ -49,9 +49,12 @@ class Night:
         self.record |= {"scenes": {}, "store": store, "muting": self.shows.muting, "probes": [], "leaks": []}
         self.crew = self.clients(self)
 
+    def controllers(self):
+        return ["control-1", "control-2"] if self.store == "etcd" else ["control"]
+
     def write_shows(self):
-        controllers = ["control-1", "control-2"] if self.store == "etcd" else ["control"]
-        return Shows(self.folder / "show", self.rng("shows"), controllers, [8, 8, 11] if self.seed % 3 == 0 else [8],
+        latencies = self.latencies if self.seed % 3 == 0 else self.latencies[:1]
+        return Shows(self.folder / "show", self.rng("shows"), self.controllers(), latencies,
                      "transparent" if self.seed % 7 == 0 else "boundary", self.seed % 4 != 2,
                      muting="wedge-2" if self.seed % 5 == 0 else None, reusing=self.mix == "known")
 
@@ -61,6 +64,12 @@ class Night:
     def command(self, *words):
         done = corvane(*words, "--json", "--plant", self.plant)
         return json.loads(done.stdout) if done.stdout.strip() else {"error": done.stderr.strip()}
+
+    def change_keys(self):
+        corvane("key", "change", self.key, check=True)
+
+    def file_for(self, node, file):
+        return file
 
     def keep_time(self):
         try:
@@ -123,7 +132,7 @@ class Night:
 
     @contextlib.contextmanager
     def up(self, options, log, program=CORVANE):
-        words = ["up", self.shows.file(0), "--lockstep", "--json", "--disks", self.folder / "disks", *options]
+        words = ["up", self.shows.file(0), self.world, "--json", "--disks", self.folder / "disks", *options]
         words += [f"--also={self.shows.file(version)}" for version in self.shows.files]
         words += ["--nmos", "serve"] * self.nmos
         with launched(words + (["--store", self.etcd.url] if self.etcd else []), self.folder / log, program) as launcher:
@@ -141,7 +150,7 @@ class Night:
     def find_leaks(self):
         keys = re.findall("[0-9a-f]{64}", self.key.read_text()) if self.key else []
         places = {path.name: path.read_bytes() for pattern in ("disks/*.db*", "disks/*.jsonl", "etcd/now/m0/member/wal/*.wal")
-                  for path in self.folder.glob(pattern)} | {"an answer": json.dumps(self.record).encode()}
+                  for path in self.folder.glob(pattern) if path.is_file()} | {"an answer": json.dumps(self.record).encode()}
         self.record["leaks"] = [name for name, data in places.items() for key in keys
                                 if key.encode() in data or bytes.fromhex(key) in data]
 

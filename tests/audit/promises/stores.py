@@ -260,13 +260,16 @@ def half_a_request(racks):
     racks.load()
     is_acknowledged("scene", "delete", "act", "--id", "delete")
     asked, saving = now(), interrupted("scene", "save", "all", "--id", "all")
-    # The retry is superseded at a rack that missed the first try and has been patched since: it would save the later patch.
-    patched = {each["place"][0] for each in racks.requests if each["asked"] < now() and each["answered"] > asked} - {"amp-1"}
+    patched = {each["place"][0] for each in racks.requests if each["asked"] < now() and each["answered"] > asked}
+    judge_half_a_save(racks.expect, saving, patched, racks.http("GET", "/scenes")[1]["scenes"])
+
+
+def judge_half_a_save(expect, saving, patched, scenes):
+    """The retry is superseded at a rack that missed the first try and has been patched since: it would save the later patch."""
     ends = {each["receiver"]: each["outcome"] for each in saving.get("receivers", ())}
-    left_out = {amp for amp in patched if ends.get(amp) == "superseded"}
-    racks.expect("D28", saving.get("outcome") == ("superseded" if left_out else "acknowledged"), f"scene save all: {saving}")
-    scenes = racks.http("GET", "/scenes")[1]["scenes"]
-    racks.expect("D21, D33", {each["name"]: each["receivers"] for each in scenes} == {"away": 2, "all": 3 - len(left_out)}, f"the scenes are {scenes}")
+    left_out = {amp for amp in patched - {"amp-1"} if ends.get(amp) == "superseded"}
+    expect("D28", saving.get("outcome") == ("superseded" if left_out else "acknowledged"), f"scene save all: {saving}")
+    expect("D21, D33", {each["name"]: each["receivers"] for each in scenes} == {"away": 2, "all": 3 - len(left_out)}, f"the scenes are {scenes}")
 
 
 def reset(racks):
