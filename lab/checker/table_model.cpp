@@ -120,15 +120,18 @@ TableModel::Outputs TableModel::outputs_at(std::size_t position) const {
   return outputs;
 }
 
-const Request* TableModel::cause_of_difference(const TableModel& other, std::int64_t output) const {
+std::set<const Request*> TableModel::causes_of_difference(const TableModel& other, std::int64_t output) const {
   const auto output_of = [output](const TableModel& model) {
     const Outputs outputs = model.outputs_at(model.made_.size());
     return output < std::ssize(outputs) ? outputs[output] : Output{};
   };
   const Output own = output_of(*this);
   const Output theirs = output_of(other);
-  if (own.stream != theirs.stream || (own.stream && own.channel != theirs.channel)) return own.patched_by;
-  return own.stream && own.delay_samples != theirs.delay_samples ? own.delayed_by : nullptr;
+  std::set<const Request*> causes;
+  if (own.stream != theirs.stream || (own.stream && own.channel != theirs.channel)) causes.insert(own.patched_by);
+  if (own.stream && own.delay_samples != theirs.delay_samples) causes.insert(own.delayed_by);
+  causes.erase(nullptr);
+  return causes;
 }
 
 AllowedRoutes TableModel::routes() const { return routes_of(outputs_at(made_.size())); }

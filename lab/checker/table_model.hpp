@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "checker/kept_tables.hpp"
@@ -95,9 +96,8 @@ class TableModel {
   std::int64_t most_outputs() const { return most_outputs_; }
   /// The same, once the cues up to that sample have fired.
   AllowedRoutes routes_at(std::optional<std::int64_t> sample) const;
-  /// The request whose source, or else whose delay, makes that output sound otherwise than in `other`. Null if none
-  /// does.
-  const Request* cause_of_difference(const TableModel& other, std::int64_t output) const;
+  /// The requests whose source or delay makes that output sound otherwise than in `other`.
+  std::set<const Request*> causes_of_difference(const TableModel& other, std::int64_t output) const;
   const std::map<evidence::NameKey, std::shared_ptr<const Share>>& scenes() const { return scenes_; }
   const std::vector<Change>& armed() const { return armed_; }
 

@@ -279,7 +279,7 @@ TableModel TableSteps::with_show(const TableState& state, const TableState& next
   TableModel otherwise = taken(nullptr);
   const std::size_t known = left_.size();
   for (const auto& [output, apply] : giving_way) {
-    if (const Request* request = model.cause_of_difference(otherwise, output))
+    for (const Request* request : model.causes_of_difference(otherwise, output))
       left_.push_back({apply->version, output, request, otherwise});
   }
   return left_.size() > known ? model : otherwise;
@@ -288,7 +288,7 @@ TableModel TableSteps::with_show(const TableState& state, const TableState& next
 Spans TableSteps::still_left_by(const Request& apply, const TableState& state) const {
   Spans outputs;
   for (const Left& it : left_) {
-    if (it.version == apply.version && state.model.cause_of_difference(it.otherwise, it.output) == it.request)
+    if (it.version == apply.version && state.model.causes_of_difference(it.otherwise, it.output).contains(it.request))
       outputs += it.output;
   }
   return outputs;

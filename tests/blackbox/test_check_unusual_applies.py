@@ -34,7 +34,7 @@ def test_a_node_that_is_put_back_is_owed_its_routes_at_the_box_with_its_former_n
     assert "owed, but the route was not running" in forged.check().stdout
 
 
-@pytest.mark.parametrize("trace", ["runs", "table-step", None])
+@pytest.mark.parametrize("trace", ["runs", "table-step", "confirmed", "unforced", None])
 def test_a_forced_apply_can_be_refused_only_while_no_box_has_its_version(tmp_path, trace):
     forced = '{ at = "8s", do = "apply-show", file = "later.toml", switched_off = true }'
     forged = Forgery(night(tmp_path, SHOW.replace('"vocal"]', '"vocal", "choir"]'), forced, 12), tmp_path)
@@ -44,6 +44,10 @@ def test_a_forced_apply_can_be_refused_only_while_no_box_has_its_version(tmp_pat
     forged.add("control", 11 * SECOND, "reply", *first[2:4], "refused", "invalid", "-")
     for box in "gm-1", "gm-2", "desk", "fill", "amp", "wedge":
         forged.remove(box, [r for r in forged.records(box) if version in r and r[1] != trace])
+    if trace == "confirmed":
+        forged.add("control", 10 * SECOND, "confirmed", version)
+    if trace == "unforced":
+        forged.find("control", "asked", 8)[0][4] = 0
     assert ("changed, though no request for that was accepted" in forged.check().stdout) == bool(trace)
 
 
@@ -65,3 +69,19 @@ def test_an_apply_that_left_an_unseen_route_succeeds_only_once_another_request_h
     assert answer[4] == ("acknowledged" if is_replaced else "superseded")
     answer[4] = "acknowledged"
     assert ("output 1 still had an earlier route" in forged.check().stdout) != is_replaced
+
+
+def test_an_apply_that_left_an_unseen_delay_does_not_succeed_because_the_source_was_replaced(tmp_path):
+    later = SHOW.replace('"mix", to = "amp" }', '"mix", to = "amp", delay = "10ms" }, { stream = "vocal", to = "wedge" }')
+    events = ['{ at = "3s", do = "delay-route", node = "amp", output = 1, delay = "3ms" }',
+              '{ at = "5s", for = "0.1s", do = "power-off", node = "control", disk = "empty" }',
+              '{ at = "5s", for = "5s", do = "power-off", node = "amp" }',
+              '{ at = "7s", for = "11s", do = "power-off", node = "wedge" }',
+              '{ at = "8s", do = "apply-show", file = "later.toml", remove_routes = true, switched_off = true }',
+              '{ at = "14s", do = "swap-route", node = "amp", stream = "vocal", output = 1 }',
+              '{ at = "15s", for = "0.1s", do = "power-off", node = "control" }']
+    forged = Forgery(night(tmp_path, later, ", ".join(events), 24), tmp_path)
+    answer = forged.find("control", "reply", 18)[-1]
+    assert answer[4] == "superseded"
+    answer[4] = "acknowledged"
+    assert "output 1 still had an earlier route or delay" in forged.check().stdout
