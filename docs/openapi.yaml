@@ -537,7 +537,7 @@ paths:
                 order: { type: string, description: "Such as declare-off, take-over, found or set-clock" }
                 node: { type: string, description: "For declare-off and found, the leader if left out. For set-clock, every clock that is slewing" }
                 port: { type: integer, minimum: 0, maximum: 1, description: For an order about one cable }
-                id: { type: string, description: "Sent again under the same id, it is obeyed only once" }
+                id: { type: string, description: "Sent again under the same id, it is obeyed only once, while the store or the disk of its clock survives" }
                 who: { type: string }
       responses:
         "200": { description: The clock took the order, content: &order { application/json: { schema: { $ref: "#/components/schemas/Order" } } } }

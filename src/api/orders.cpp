@@ -14,7 +14,7 @@ constexpr Duration kBetweenTries = 100ms;
 constexpr int kTries = 20;
 
 /// The store keeps a line for each of the last orders that were obeyed: its id's digest, its contents' and its node.
-/// A node forgets them when it restarts, and an order that names no node may find another by then.
+/// A node forgets them with its disk, and an order that names no node may find another by then.
 constexpr char kMemo[] = "orders";
 constexpr std::size_t kMostKept = 256;
 constexpr Duration kBetweenLooks = 5ms;

@@ -1,8 +1,9 @@
-// Keeps a clock's round trips on its disk, and gives them back to the clock at power-up.
+// Keeps a clock's round trips and the ids of its last orders on its disk, and recalls them at power-up.
 #pragma once
 
 #include <cstdint>
 #include <utility>
+#include <vector>
 
 #include "platform/disk.hpp"
 #include "timing/ptp_clock.hpp"
@@ -27,6 +28,9 @@ class LinkStore {
     if (disk_ && std::exchange(declaration_, clock.declaration()) != clock.declaration()) serve(clock, now);
   }
 
+  /// False if the clock has obeyed an order with this id already, in this life or an earlier one.
+  bool note_order(std::uint64_t id, LocalTime now);
+
  private:
   enum class State : std::uint8_t { opening, idle, writing };
 
@@ -41,6 +45,8 @@ class LinkStore {
   std::uint32_t declaration_ = 0;
   timing::LinkMemory saved_;
   timing::LinkMemory present_;
+  std::vector<std::uint64_t> orders_;  ///< oldest first
+  bool has_unsaved_orders_ = false;
 };
 
 }  // namespace corvane::nodes

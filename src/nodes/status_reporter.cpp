@@ -61,10 +61,7 @@ void StatusReporter::obey(const control::Order& order, Timekeeper& timekeeper) {
   bulletin().last_order = order.id;
   obeyed_after_ = bulletin().sequence;
   look_at_ = send_at_ = clock_.now();
-  if (std::ranges::count(obeyed_, order.id) > 0) return;
-  std::shift_right(obeyed_.begin(), obeyed_.end(), 1);
-  obeyed_.front() = order.id;
-  timekeeper.obey({static_cast<platform::Button>(order.button), order.port});
+  timekeeper.obey_once(order.id, {static_cast<platform::Button>(order.button), order.port});
 }
 
 bool StatusReporter::on_datagram(const wire::Datagram& datagram, Timekeeper* timekeeper) {

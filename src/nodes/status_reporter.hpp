@@ -63,8 +63,7 @@ class StatusReporter {
   control::Message message_ = control::StatusReport{};
   std::optional<control::SwitchSettings> settings_;
   std::vector<LocalTime> dark_since_;
-  std::uint64_t obeyed_after_ = 0;          ///< the last bulletin that was sent before the last order
-  std::array<std::uint64_t, 64> obeyed_{};  ///< the ids of the last orders, since a copy of one may come after another
+  std::uint64_t obeyed_after_ = 0;  ///< the last bulletin that was sent before the last order
   LocalTime send_at_ = LocalTime::never();
   LocalTime look_at_ = LocalTime::never();
 };

@@ -41,8 +41,13 @@ class Timekeeper : private timing::Transmitter {
 
   /// An operator's order, from the panel or from a controller.
   void obey(platform::Press order);
+  /// A copy of a controller's order may come after other orders, or after a restart.
+  void obey_once(std::uint64_t id, platform::Press order) {
+    if (link_store_.note_order(id, clock_.now())) obey(order);
+  }
   bool can_obey(platform::Button button) const {
-    return button != platform::Button::take_over || protocol_.can_take_over(clock_.now());
+    return !link_store_.is_opening(clock_.now()) &&
+           (button != platform::Button::take_over || protocol_.can_take_over(clock_.now()));
   }
 
   /// How the hardware's clocks run. They are set only once, so a node that takes another's place inherits them.

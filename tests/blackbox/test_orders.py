@@ -1,6 +1,7 @@
 """An operator's order reaches a clock through the controller, on real interfaces, and is obeyed once."""
 
 import contextlib
+import gzip
 import http.client
 import json
 import re
@@ -54,6 +55,24 @@ def test_a_take_over_is_not_acknowledged_by_a_clock_that_cannot_obey_it(hall):
     assert order("take-over", "gm", "--id", "once", wait=3).returncode == 1  # no time is founded until a device comes
     machines["amp"].start_node("device", show).await_line("provisional-time")
     assert order("take-over", "gm", "--id", "once").returncode == 0
+
+
+def test_a_late_copy_of_an_order_is_not_obeyed_again_though_the_store_is_lost_and_the_clock_has_restarted(hall):
+    show = as_file(SHOW, hall.folder / "show.toml")
+    gm, control = (hall.add_machine(name, HOSTS[name]) for name in ("gm", "control"))
+
+    def obeyed_in_a_life(life, *ids):
+        evidence = hall.folder / f"evidence-{life}"
+        nodes = (gm.start_node("grandmaster", show, "--disk", hall.folder / "gm.disk", "--evidence", evidence),
+                 control.start_node("controller", show, "--store", hall.folder / f"control-{life}.db", "--api", API))
+        for name in ids:
+            assert control.run(CORVANE, "order", "accept-reference", "gm", "--id", name, "--wait", 300, "--controller", API).returncode == 0
+        for node in nodes:
+            node.interrupt()
+        return sum(gzip.decompress(file.read_bytes()).count(b" obeyed ") for file in evidence.rglob("*.gz"))
+
+    assert obeyed_in_a_life(1, "first") == 1
+    assert obeyed_in_a_life(2, "first", "second") == 1
 
 
 TWO_GRANDMASTERS = """name = "Orders"
