@@ -118,15 +118,27 @@ void set_up_log(const std::string& name, const Arguments& arguments) {
   spdlog::set_level(arguments.verbose ? spdlog::level::debug : spdlog::level::info);
 }
 
+/// The show goes on without a switch's disk.
+void check_disks(const fs::path& folder) {
+  std::error_code error;
+  create_directories(folder, error);
+  if (!error && access(folder.c_str(), W_OK) != 0) error.assign(errno, std::generic_category());
+  if (!error) return;
+  spdlog::warn("--disks: cannot write in {}: {}. New settings and keys will be lost at a restart", folder.string(),
+               error.message());
+}
+
 Result<Exit> run_until_stopped(std::vector<switching::SwitchPlan> plans, Duration tick, const Arguments& arguments,
                                const SwitchHooks& hooks) {
   set_up_log(arguments.network.empty() ? plans.front().name : arguments.network, arguments);
   const char* state = std::getenv("STATE_DIRECTORY");
+  const fs::path disks = arguments.disks.empty() && state != nullptr ? state : arguments.disks;
+  if (!disks.empty()) check_disks(disks);
   for (switching::SwitchPlan& plan : plans) {
     const Result<control::Keyring> keys = plan.keys.is_secret() ? plan.keys : load_keys(plan.name, arguments);
     if (!keys) return tl::unexpected(keys.error());
     plan.keys = *keys;
-    plan.disks = arguments.disks.empty() && state != nullptr ? state : arguments.disks;
+    plan.disks = disks;
   }
   std::error_code error;
   create_directories(arguments.sockets, error);

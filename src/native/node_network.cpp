@@ -26,6 +26,12 @@ Result<std::unique_ptr<NodeNetwork>> NodeNetwork::open(const Settings& settings)
   const PerLeg<std::string>& names = settings.interfaces;
   if (is_jack(names.red) && names.red == names.blue)
     return fail("--red and --blue are both {}; give a jack of each colour's switch", names.red);
+  // On the wrong network a leg finds the time, and none of its streams.
+  for (const auto& [leg, other] : {std::pair(Leg::red, Leg::blue), std::pair(Leg::blue, Leg::red)}) {
+    if (is_jack(names[leg]) && names[leg].ends_with(fmt::format(".{}", name(other))))
+      return fail("--{0} {1} is a jack of {2}'s switch; give one that ends in .{0}", name(leg), names[leg],
+                  name(other));
+  }
   std::unique_ptr<NodeNetwork> network(new NodeNetwork);
   for (const Leg leg : kLegs) {
     Result<std::unique_ptr<NetworkLeg>> opened = network->open_leg(leg, settings);

@@ -5,7 +5,7 @@ import contextlib
 import pytest
 from memory_machine import Machine
 from namespaces import LEGS
-from pace import at_every_pace
+from pace import CONTENT, at_every_pace
 from sound import assert_played, await_more_sound, await_sound, read_sound
 
 SHOW = """
@@ -60,3 +60,11 @@ def test_racks_lock_and_play_bit_exact_while_each_switch_is_killed_and_started_a
         await_more_sound(pace, folder / f"{name}.wav")
         device.interrupt()
         assert_played(pace, read_sound(folder / f"{name}.wav"), machine.noise, seconds=4)
+
+
+@pytest.mark.parametrize("red, blue", [("amp.blue", "amp.red"), ("amp.red", "box.red")])
+def test_a_jack_of_the_other_colour_is_refused(tmp_path, red, blue):
+    with contextlib.ExitStack() as cleanup:
+        machine = Machine(tmp_path, CONTENT, cleanup, SHOW, ["amp"])
+        amp = machine.start("device", "amp", "--red", tmp_path / red, "--blue", tmp_path / blue, "--key", tmp_path / "amp.key")
+        assert amp.wait() == 2 and "give one that ends in" in amp.log.read_text()

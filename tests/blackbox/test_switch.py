@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from memory_machine import RACK, Machine
 from namespaces import LEGS, Program, open_hall
-from pace import TETHER, at_every_pace
+from pace import CONTENT, TETHER, at_every_pace
 from product import CLUB, CORVANE, as_file
 from sound import assert_played, await_more_sound, await_sound, read_sound, write_noise
 
@@ -124,3 +124,11 @@ def test_a_mistake_in_its_command_is_refused_with_the_fix(tmp_path, monkeypatch,
     command = [*TETHER, RACK, "switch", *words.split(), "--show", CLUB, "--sockets", "jacks"]
     refused = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=300)
     assert refused.returncode == 2 and complaint in refused.stderr, refused.stderr
+
+
+def test_a_switch_that_cannot_write_its_disks_says_so_and_runs(tmp_path):
+    with contextlib.ExitStack() as cleanup:
+        machine = Machine(tmp_path, CONTENT, cleanup, SHOW, ["core-red"])
+        switch = machine.start("switch", "core-red", "--sockets", tmp_path / "jacks", "--key", tmp_path, "--disks", machine.show / "disks")
+        switch.await_line("running")
+        assert "--disks: cannot write in" in switch.log.read_text()

@@ -138,9 +138,10 @@ class Switches : public testing::Test {
     return udp(from, {group_of(from), kMediaPort}, traffic);
   }
 
-  void join(const std::string& receiver, const std::string& sender) {
+  void join(const std::string& receiver, const std::string& sender) { join(receiver, sender, group_of(sender)); }
+  void join(const std::string& receiver, const std::string& sender, wire::Ipv4 group) {
     wire::ReportBuilder report;
-    report.add({group_of(sender), address(sender)}, wire::ReportBuilder::Says::joined);
+    report.add({group, address(sender)}, wire::ReportBuilder::Says::joined);
     wire::FrameBuffer buffer;
     const Bytes frame =
         wire::build_igmp_frame(buffer, address(receiver), wire::kAllIgmpRouters, report.finish(wire::kNoChallenge));
@@ -293,6 +294,18 @@ TEST_F(Switches, ASenderThatRepeatsItsOwnStreamWithoutEndCostsItsReceiverNoOther
   host("rogue").flood = packet("rogue");
   EXPECT_LT(slowest_packet_of_the_box(), 1ms);
   EXPECT_GT(group_->totals().refused, 0);
+}
+
+TEST_F(Switches, DISABLED_ASenderThatRepeatsEightStreamsWithoutEndCostsTheirReceiverNoOtherPacket) {
+  join("amp", "box");
+  std::vector<Blob> packets;
+  for (std::uint32_t stream = 0; stream < 8; ++stream) {
+    const wire::Ipv4 group{0xef01'0100 + stream};
+    join("amp", "rogue", group);
+    packets.push_back(udp("rogue", {group, kMediaPort}, wire::Traffic::audio));
+  }
+  for (int n = 0; n < 20'000; ++n) host("rogue").write(packets[n % packets.size()], now_ + n * kFrameTime);
+  EXPECT_LT(slowest_packet_of_the_box(), 1ms);
 }
 
 TEST_F(Switches, AStreamOfTheShortestPacketsMayCatchUpOnAWholeLatencyAtOnce) {
