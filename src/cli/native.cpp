@@ -241,6 +241,7 @@ Result<Exit> run_native(const std::string& name, ControllerArguments& office, co
       });
   if (!keyed) return tl::unexpected(keyed.error());
   place_evidence(arguments, office.state_file(name), options);
+  if (!controls && !options.controller) options.release_file = [&file] { file = show::Show{}; };
   return run_until_stopped(boot, options, arguments);
 }
 

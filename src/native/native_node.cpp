@@ -69,8 +69,7 @@ Result<Sinks> open_sinks(const OwnShow& own, evidence::SegmentHeader header, con
   return sinks;
 }
 
-Result<> run_as(const assembly::Boot& boot, const OwnShow& own, const Options& options,
-                const std::function<bool()>& stop) {
+Result<> run_as(const assembly::Boot& boot, OwnShow own, const Options& options, const std::function<bool()>& stop) {
   const OwnShow& numbered = options.probe ? options.probe->hardware() : own;
   const show::Show& show = numbered.show;
   const NodeId node = numbered.node;
@@ -92,9 +91,11 @@ Result<> run_as(const assembly::Boot& boot, const OwnShow& own, const Options& o
   Result<Sinks> sinks = open_sinks(numbered, segment_header(own, numbered), options);
   if (!sinks) return tl::unexpected(sinks.error());
   NodeLog log(show, node, 1 + lanes_of(show, show.nodes[node], options), std::move(*sinks));
-  return NodeRuntime(boot, {options, loaded, show.nodes[node], known.get(), **network, log, services->get(),
-                            sound_card->get(), reference})
-      .run(stop);
+  NodeRuntime runtime(boot, {options, loaded, show.nodes[node], known.get(), **network, log, services->get(),
+                             sound_card->get(), reference});
+  if (options.release_file) options.release_file();
+  if (&numbered != &own) own = {};
+  return runtime.run(stop);
 }
 
 /// Rings, a sound card and the listener are sized by the node's settings, so one that has none first runs without them.
@@ -109,6 +110,7 @@ Result<std::optional<control::NodeSettings>> ask_for_settings(assembly::Boot boo
     ends = machine_now() + kTimeToSave;
   };
   options.listen.reset();
+  options.release_file = nullptr;
   ProgramPorts unseen(ProgramPorts::User::recorder);
   if (options.program) options.program = &unseen;
   options.evidence.folder.clear();

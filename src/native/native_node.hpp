@@ -54,6 +54,9 @@ struct Options {
   std::function<std::unique_ptr<const recording::KnownContent>(const show::Show&, std::optional<show::Show>&)>
       load_known_content;
 
+  /// Called once a box has taken all that it needs from its boot's file, which for a festival is over a megabyte.
+  std::function<void()> release_file;
+
   bool owns_process() const { return program == nullptr || recorder != nullptr; }
 };
 
