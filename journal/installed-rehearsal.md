@@ -39,6 +39,7 @@ The club held bad-night at the first try. Stenholt left no evidence for 5 s, and
 | Declare only the command that is named | 20 of 177 million instructions, by callgrind's shares |
 | Admit the file once, not twice | 16 million, likewise |
 | Size the log's queues for packets, not for samples, and let them grow. Drop two copies of the show, and write the evidence's header entry by entry | An amplifier with two lanes: 19.1 MiB to 8.8. Not measured apart; the queues were 6.4 of it |
+| Let go of the show file once the node is assembled | The same amplifier: 8.9 MiB to 6.8 |
 | Start each child at real-time priority, and make its files beforehand | The last start: 2.6 s to 0.2 on the busy machine |
 | No sync for each key file | 5 s less to prepare |
 
@@ -55,5 +56,36 @@ A device now passes over a page that lacks its uid. In the next runs the control
 | Pin each lane and its control thread to one core | Hosts at 30 ms: 18.8 cores to 16.4, one run each |
 | The same addresses in every process | An amplifier's first lane, in a third at 10 ms: 1.70 and 1.73% of a core to 1.37%. One run, and old builds' runs lay 10% apart |
 | The evidence's writer waits for records, and the log drains by how full it is | An amplifier's other threads: 47 wake-ups a second to 25 |
+
+The *quiet* runs were on a 32-core AMD EPYC virtual machine: Stenholt for 16 s with no fault, one run each. All had one core for the launcher, and one process for each core of switches. In each only `play` broke, mostly in the cold start.
+
+| Cores | Latency | Avoidable gaps | Cores: hosts / switches / launcher | Host stall, ms |
+|---|---|---|---|---|
+| 4 for each network, 23 for hosts | 30 ms | 42,287, none a missed deadline | 15.0 / 4.1 / 0.8 | 4 |
+| 3 for each network, 25 for hosts | 30 ms | 408,018; 762,000 frames went round a queue | 15.0 / 3.7 / 0.8 | |
+| **4 for each network, which hosts fill up** | 30 ms | **11** | 14.5 / 3.7 / 0.8 | 7 |
+| the same, and devices boot as ordinary processes | 30 ms | 95,059, none a missed deadline | 14.6 / 3.8 / 0.8 | |
+| the same, and control threads are ordinary too | 30 ms | in a cold start of 4.6 s, and again at 11.9 s | | 47 |
+| 4 that hosts fill up, ordinary boot | 15 ms | 49,772, all through the run | 20.9 / 4.6 / 1.0 | 45 |
+| 3 for each network, ordinary boot | 15 ms | 1.27 million | 22.5 / 4.1 / 1.0 | 47 |
+
+The cold start varies so much that one run ranks these only loosely. Stalls of about 45 ms came where ordinary threads waited on a core that real-time threads had filled. That fits the kernel's server for ordinary threads, which takes 50 ms of each second.
+
+The 11 gaps were at one device, just as it began. Its control thread had taken routes while its first lane was still touching memory as an ordinary thread, or so the code allowed. Memory is now touched first.
+
+| The club, quiet, at 4 ms; all held | Needed, ms: p50 / p99.99 / max | Cores: hosts / switches / launcher |
+|---|---|---|
+| on any of 32 cores | 1.29 / 2.16 / 2.72 | 2.30 / 0.97 / 1.56 |
+| on any of 8 | 1.28 / 1.78 / 2.09 | 1.85 / 0.75 / 0.25 |
+| **8, divided and pinned** | 1.26 / 1.72 / 2.02 | 1.29 / 0.71 / 0.18 |
+| 16, divided and pinned | 1.26 / 1.82 / 1.99 | 1.51 / 0.83 / 0.34 |
+
+The launcher's share was nearly all its stall watch, which wakes every core that the plant uses. It now wakes each fifth of the latency.
+The checker was no bottleneck: 1.8 s of processor time for 15 s of Stenholt.
+
+## What the rehearsal got wrong
+
+- A scenario's `apply-show` gave the racks the file's written 4 ms, since they know of no rehearsal. It showed as scattered late packets after the apply, and looked like a busy host until the fake clock repeated it. `--native` had the same fault, hidden by tests that allow lateness.
+- A second run on kept disks gave the controller its first keys again, after an event had changed them.
 
 One run with the same addresses ended within 3 s with most processes gone, at a time when the machine may have been refusing to fork. Its files were not kept, and seven more did not repeat it.
