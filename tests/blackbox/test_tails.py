@@ -103,6 +103,16 @@ def test_an_unmute_waits_for_the_old_sender_of_a_moved_stream(tmp_path, cut):
     )
 
 
+def test_an_unmute_waits_for_a_backup_that_took_over_just_before_an_armed_revert(tmp_path):
+    show = 'latency = "250ms"\nroute = [{ stream = "dead", to = "amp", backup = "mix" }]' + SHOW
+    events = (at(3, "set-outputs", muted=True), at(5, "revert-route", **{"in": '"1s"'}),
+              '{ at = "5.71s", for = "3s", do = "freeze", node = "side" }', at(6.05, "set-outputs", muted=False))
+    write_noise(tmp_path / "noise.wav")
+    run = rehearse(tmp_path, show, f'duration = "10s"\nevent = [{", ".join(events)}]', "--sim")
+    run.assert_holds("play")
+    assert Forgery(run, tmp_path).find("amp", "stopped", 5.95, 6)[0][-1] % RATE > 0.7 * RATE, "the failover missed its moment"
+
+
 def test_an_unmute_does_not_wait_for_a_new_delay_of_the_same_source(tmp_path):
     run, _ = night(
         tmp_path, at(4, "set-outputs", muted=True), patch(5),

@@ -212,6 +212,7 @@ void Switcher::patch(media::SampleTime from, LocalTime now) {
   prepare(std::move(routes));
   last_.from = playout_.patch(patched_, from);
   if (from == media::SampleTime{}) tails_ = {};  // nothing has sounded before show time
+  tails_.note_failovers(table_->outputs());
   tails_.note_patch(patched_);
   prepare({});
   // The crew expects sound from a scene's very sample, so silence from then on is a gap.

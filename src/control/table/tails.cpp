@@ -27,6 +27,13 @@ void Tails::note_table(const Table& table) {
   }
 }
 
+void Tails::note_failovers(const Outputs& playing) {
+  for (std::size_t index = 0; index < std::min(playing.size(), outputs_.size()); ++index) {
+    Channel& backup = outputs_[index].sources[1];
+    backup.is_selected_backup |= playing[index].on_backup() && playing[index].backup() == backup.stream;
+  }
+}
+
 void Tails::note_latency(Duration latency, LocalTime now) {
   if (latency == latency_) return;
   for (std::size_t index = 0; index < outputs_.size(); ++index) outputs_[index].loaded_until = silent_from(index, now);

@@ -15,6 +15,8 @@ class Tails {
   void note_latency(Duration latency, LocalTime now);
   /// A stream that an apply moves keeps its key, but its old sender is a source that the outputs lose.
   void note_table(const Table& table);
+  /// An output may fail over after a cue that reverts it has been patched, and then no patch selects its backup.
+  void note_failovers(const Outputs& playing);
   /// `routes` are all that the outputs have been patched to play.
   void note_patch(std::span<const media::Route> routes);
   /// The stamp of every patch so far has come.
