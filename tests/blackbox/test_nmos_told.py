@@ -7,7 +7,7 @@ from live import eventually, running
 from nmos import NOW, Client, Registry
 from patching import add, apis_of, ask, patchable, playing, show_file
 from product import as_file
-from test_nmos import FOREIGN, OFF, after, is_over, salvo, wait_until_armed
+from test_nmos import FOREIGN, OFF, after, is_over, leads, salvo, wait_until_armed
 
 pytestmark = pytest.mark.rig
 
@@ -49,15 +49,33 @@ def test_what_was_staged_activated_or_switched_off_outlives_the_controller(room)
     assert (first["delay_samples"], first["backup"]) == (480, "keys")
 
 
+def copy_store(source, target):
+    target.mkdir(exist_ok=True)
+    for file in target.glob("control.*"):
+        file.unlink()
+    assert [shutil.copy(file, target) for file in source.glob("control.*")]
+
+
+@pytest.mark.parametrize("when", [NOW, after(1)], ids=["now", "scheduled"])
+def test_an_activation_takes_no_choice_of_channels_from_an_old_store(room, tmp_path, when):
+    plant, api, client = room
+    api.acknowledged(add("keys", "wedge-1", first_channel=2, channels=1))
+    restart(plant, api, lambda: copy_store(tmp_path / "disks", tmp_path / "old"))
+    api.acknowledged(add("vocal", "wedge-1"))
+    body = client.connection_to("keys", when)
+    plant.fault("cut", "node=wedge-1", "traffic=control", "for=10s")
+    plant.fault("power-off", "node=control")
+    eventually(lambda: plant.node("control")["power"] == "off" and not api.is_settled())
+    copy_store(tmp_path / "old", tmp_path / "disks")
+    plant.fault("power-on", "node=control")
+    eventually(lambda: leads(api) and api.get("/status")["time"])
+    eventually(lambda: client.patch("wedge-1:1", body).status != 503)
+    eventually(lambda: api.is_settled() and is_over(client, "wedge-1:1"))
+    assert feeds(api, "wedge-1") == [(1, 2, "keys", 1)]
+
+
 def test_an_old_store_does_not_switch_on_what_a_client_has_replaced_since(room, tmp_path):
     plant, api, client = room
-
-    def copy_store(source, target):
-        target.mkdir(exist_ok=True)
-        for file in target.glob("control.*"):
-            file.unlink()
-        assert [shutil.copy(file, target) for file in source.glob("control.*")]
-
     for stream, folders in ("keys", ("disks", "old")), ("vocal", ("old", "disks")):
         assert [client.patch("wedge-1:1", body).status for body in (client.connection_to(stream), OFF)] == [200, 200]
         restart(plant, api, lambda: copy_store(*(tmp_path / it for it in folders)))

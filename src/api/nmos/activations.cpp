@@ -71,6 +71,8 @@ void Connections::count_salvos() {
 }
 
 void Connections::begin(const Ticket& ticket) {
+  if (ticket->staged["activation"]["mode"] == kImmediate && !knows_table(*ticket))
+    return ticket->done({503, "the controller has not heard this receiver yet, and may lack its routes; try again"});
   if (ticket->terminal->kind == Kind::receiver)
     ticket->stream = own_stream_in(service_.show, service_.plant_id, devices_,
                                    resolved(service_.show, *ticket->terminal, ticket->staged));

@@ -249,9 +249,11 @@ bool Connections::is_listed(const Terminal& terminal) const {
   return catalogue_.terminal(terminal.kind, terminal.id) != nullptr;
 }
 
+/// An activation's edit is made from its receiver's routes, which an old store has wrong.
 bool Connections::knows_table(const Activation& activation) const {
+  if (activation.terminal->kind == Kind::sender) return true;
   const control::ListedDevice* receiver = device(activation.terminal->node);
-  return !activation.inherited || activation.terminal->kind == Kind::sender || (receiver && receiver->reconciled);
+  return activation.inherited ? receiver && receiver->reconciled : !(receiver && receiver->may_have_more);
 }
 
 /// What plays on the outputs that it would patch.
