@@ -1,6 +1,6 @@
 # Narrowing the checker, and mending its false alarms
 
-Model-labelled. No second reader has checked these rules yet.
+Model-labelled. [The thirteenth review](test-review-13.md) has checked these rules.
 
 ## The problem
 

@@ -137,7 +137,8 @@ def test_a_rack_that_starts_owes_its_level_from_its_first_sound(tmp_path, disk):
 
 def test_an_old_disk_may_not_sound_where_a_keeper_could_have_warned_it(tmp_path):
     away = [cut(6, 5, keeper, "control") for keeper in ("gm", "desk", "wedge")]
-    forged = night(tmp_path, add(2, "click"), add(3, "dj"), add(4, "mix"), add(5, "click"), off(6.5, 4.5, "control"), *away, off(6, 0.5, "amp", ', disk = "older"'))
+    patches = add(2, "click"), add(3, "dj"), add(4, "mix"), add(5, "click")
+    forged = night(tmp_path, *patches, off(6.5, 4.5, "control"), *away, off(6, 0.5, "amp", ', disk = "older"'))
     cuts = forged.find("conductor", "link-fault")
     forged.remove("conductor", cuts + [each for each in forged.find("conductor", "fault-ended") if each[2] in {it[2] for it in cuts}])
     assert_caught(forged, UNASKED)
