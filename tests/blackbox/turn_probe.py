@@ -65,6 +65,10 @@ class Rules:
         is_wake = site.call == "futex" and site.arguments[1] & 0x7F == FUTEX_WAKE
         return is_wake or self.is_listed(site)
 
+    def is_wait(self, site):
+        is_devices_sleep = self.for_devices and site.call == "futex" and site.blocks() and self.for_devices.is_listed(site)
+        return is_devices_sleep or (site.call == self.wait and self.is_listed(site))
+
     def is_listed(self, site):
         callers = [frame for frame in site.stack if "rig/futex.hpp" not in frame]
         return site.call in self.calls and self.calls[site.call] in "".join(callers[:1])
@@ -89,10 +93,10 @@ RIG = Rules(
 RIG_WITHOUT_FAULTS = replace(RIG, may_allocate=f"{CONTROL}|{QUEUES}")
 ON_THE_WALL_CLOCK = Rules(wait="clock_nanosleep", calls={"clock_nanosleep": "rig/rig_clock.hpp"}, may_allocate=None)
 
-# An installed device's own thread runs only its media engine. It wakes control, and is woken, by an eventfd.
+# An installed device's own thread runs only its media engine. It wakes control, and is woken, by a WakeEvent.
 NATIVE_DEVICE = Rules(
     wait="ppoll",
-    calls=dict.fromkeys("ppoll read_clock recvmmsg sendmmsg getsockopt".split(), "/native/") | {"read": "/wake_event", "write": "/wake_event"},
+    calls=dict.fromkeys("ppoll read_clock recvmmsg sendmmsg getsockopt".split(), "/native/") | dict.fromkeys(("read", "write", "futex"), "/wake_event"),
     may_allocate="(?!)",
 )
 NATIVE = Rules(
@@ -120,7 +124,7 @@ def clean_turns(folder, rules=RIG):
     probed |= {sites[0].node for sites in processes}
     assert processes, "no node was probed"
     for sites in processes:
-        waits = [site for site in sites if site.call == rules.wait and rules.is_listed(site)]
+        waits = [site for site in sites if rules.is_wait(site)]
         assert waits, f"{sites[0].node} was never seen to wait"
         began, ended = min(site.first for site in waits), max(site.last for site in waits)
         in_turns = [site for site in sites if site.last > began and site.first < ended]
