@@ -21,7 +21,7 @@ void GapSweeper::start() { next_stats_ = clock_.now() + kStatsInterval; }
 ShowTime GapSweeper::run() {
   if (!is_in_round_) {
     if (index_.all().empty() && patcher_.sounding_out().empty()) return ShowTime::never();
-    if (clock_.now() < next_round_) return next_round_;
+    if (clock_.now() + rest_ < next_round_) return next_round_;
     begin_round();
   }
   is_in_round_ = !go_on();
@@ -37,7 +37,7 @@ void GapSweeper::begin_round() {
     outages_.push_back({*outage, GapCause::overrun});
   }
   if (const std::optional<SampleSpan> muted = take_muted()) outages_.push_back({*muted, GapCause::muted});
-  next_round_ = next_multiple(now, kSweepInterval);
+  next_round_ = rest_ > 0ns ? now + kSweepInterval : next_multiple(now, kSweepInterval);
   if (now >= next_stats_) stats_due_ = std::exchange(next_stats_, next_multiple(now, kStatsInterval));
   next_stream_ = 0;
   left_sounding_ = patcher_.sounding_out().size();

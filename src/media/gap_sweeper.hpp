@@ -34,6 +34,9 @@ class GapSweeper {
     if (muted_ && clock_.now() >= next_round_ + kSettleAfter) report_muted();
   }
 
+  /// For a lane that will next take a turn after `rest` in any case: a round that falls due before then is done now.
+  void expect_rest(Duration rest) { rest_ = rest; }
+
   /// Says when it next needs to run.
   ShowTime run();
 
@@ -55,6 +58,7 @@ class GapSweeper {
   Patcher& patcher_;
   PlayerActions& actions_;
   std::optional<SampleSpan> muted_;  ///< what has yet to be reported of it
+  Duration rest_{};
   ShowTime next_round_;
   ShowTime next_stats_;
 

@@ -31,6 +31,7 @@ class Player {
   /// Carries out a few steps of a patch, and reports gaps and statistics. Says when it next needs a turn, unless it
   /// has_steps(), and so needs one at once.
   ShowTime run();
+  void expect_rest(Duration rest) { sweeper_.expect_rest(rest); }
   bool has_steps() const { return steps_.has_work(); }
 
   /// For a StandbyPlayer.

@@ -13,6 +13,9 @@ constexpr Duration kLongestSleep = 50ms;
 /// Of a standby that has no work. Each mark costs it as much as a look.
 constexpr Duration kIdleMarkInterval = 20ms;
 
+/// How much later than usual a turn may come, on a core that many lanes share.
+constexpr Duration kLateWake = 700us;
+
 /// Time to wake, and to play what a rest has gathered.
 constexpr Duration kBeforePeriod = 300us;
 
@@ -122,6 +125,7 @@ bool MediaLane::wait() {
   const LocalTime rest_ends = end_of_rest();
   const bool resting = rest_ends != LocalTime::never();
   const LocalTime wakes_at = std::min({due_, rest_ends, now() + kLongestSleep});
+  expected_rest_ = resting && pacer_.is_leisurely() ? wakes_at - now() + kLateWake : 0ns;
   if (tells_standby_) standby_->schedule_.note_sleep(now(), wakes_at, resting && pacer_.is_leisurely());
   watched_.assign(1, wake_.to_watch());
   TrueTime until = witness_.now() + (wakes_at - now());
@@ -184,6 +188,7 @@ LocalTime MediaLane::millisecond_began() {
 void MediaLane::run_task() {
   inputs_.update();
   through_card_.update();
+  task_->expect_rest(expected_rest_);
   due_ = task_->run();
 }
 

@@ -108,6 +108,7 @@ class MediaLane final : public platform::MediaThread,
   Pacer pacer_;
   std::vector<pollfd> watched_;
   LocalTime due_;
+  Duration expected_rest_{};  ///< after this turn, going by the last
   MediaLane* standby_ = nullptr;
   bool is_standby_ = false;
   bool tells_standby_ = false;        ///< of its schedule

@@ -24,6 +24,7 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
   void on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) override;
   void foresee(std::span<const Bytes> payloads) override { player_.foresee(payloads); }
   LocalTime run() override;
+  void expect_rest(Duration rest) override { player_.expect_rest(rest); }
   Duration take_least_margin() override { return std::exchange(least_margin_, Duration::max()); }
 
   // The rest is for control.

@@ -48,6 +48,9 @@ class MediaTask {
   /// Says when it next needs a turn.
   virtual LocalTime run() = 0;
 
+  /// The turn after this one comes within `rest` in any case, so what can be done early need not ask for its own.
+  virtual void expect_rest(Duration /*rest*/) {}
+
   /// The shortest time from a packet's arrival until it fires, of those that it has played since the last call.
   virtual Duration take_least_margin() { return Duration::max(); }
 };

@@ -122,6 +122,47 @@ TEST(SeededLanes, PlayNothingWrongOfGroupedRoutesAndCountEveryGapWhileBothAndCon
   }
 }
 
+struct IdleLane final : QuietPlatform, media::ReceiverActions {
+  bool play(const media::Block& /*block*/) override { return true; }
+  void join(const media::Stream& /*stream*/) override {}
+  void leave(const media::Stream& /*stream*/) override {}
+};
+
+/// It plays one stream at 10 ms, from kNoon.
+void patch_one_stream(MediaEngine& engine) {
+  const std::array<media::Route, 1> routes{{{eight_channels(0), 0, 1}}};
+  engine.receiver().set_clock({}, kNoon);
+  engine.receiver().patch(routes, media::sample_at(ShowTime{kNoon.ns}));
+  engine.begin_turn(kNoon);
+  engine.run();
+}
+
+TEST(ARestingFirstLane, SweepsAsOftenAsEverInTheTurnsThatItTakesAnyway) {
+  IdleLane lane;
+  MediaEngine engine(10ms, lane, lane, media::Threads::two);
+  patch_one_stream(engine);
+  engine.expect_rest(3500us);
+  for (LocalTime now = kNoon + 700us; now < kNoon + 45ms; now += 3ms) {
+    engine.begin_turn(now);
+    const LocalTime due = engine.run();
+    EXPECT_GT(due, now + 3ms);
+    EXPECT_LE(due, now + media::kSweepInterval + 1us);
+  }
+}
+
+TEST(ARestingFirstLane, IsToldTheMarginWithWhichAPacketArrivedHoweverLongItThenWaited) {
+  IdleLane lane;
+  MediaEngine engine(10ms, lane, lane, media::Threads::two);
+  patch_one_stream(engine);
+  const media::Stream stream = eight_channels(0);
+  std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer{};
+  const auto blank = media::Packetiser(stream).begin(Duration{kNoon.ns} / 1ms + 2, buffer);
+  engine.begin_turn(kNoon + 8ms);
+  engine.on_datagram(Leg::red, {{stream.flows.red.source}, stream.flows.red.group, 0, blank.packet}, kNoon + 5ms);
+  EXPECT_EQ(engine.take_least_margin(), 7ms);
+  EXPECT_EQ(engine.take_least_margin(), Duration::max());
+}
+
 TEST(AStandby, LeavesPacketsToARestingFirstLaneAndLooksAfterEverySecondRest) {
   platform::LaneSchedule schedule;
   EXPECT_TRUE(schedule.is_overdue(kNoon, false));
