@@ -6,6 +6,7 @@
 #include "installed/switch_groups.hpp"
 #include "rig/settings.hpp"
 #include "show/census.hpp"
+#include "show/latency.hpp"
 
 namespace corvane::installed {
 namespace {
@@ -16,11 +17,18 @@ constexpr std::size_t kCoresForEachOfANetworks = 8;
 /// For a small plant. Every core beyond that is one more to wake, and one more that the host can take away.
 constexpr double kMostCoresForEachBusyCore = 4;
 
-/// What the processes cost at 10 ms, in cores. See journal/installed-rehearsal.md.
-constexpr double kCoresOfAnIdleHost = 0.025;
+/// What the processes cost, in cores. See journal/installed-rehearsal.md.
+constexpr double kCoresOfAnIdleHost = 0.004;
+constexpr double kSecondsInEachLatency = 220e-6;  ///< a host's turns come more often as its latency shortens
 constexpr double kSecondsForAHostsFrame = 0.9e-6;
 constexpr double kCoresOfAnIdleSwitch = 0.01;
 constexpr double kSecondsForASwitchsFrame = 0.4e-6;
+
+/// A switch's load leaps when all its hosts are spoken to at once, and a host beside it would then starve.
+constexpr double kSwitchsPeak = 1.4;
+
+/// For all that the devices will wait for.
+constexpr os::Priority kBootsFirst{2};
 
 bool has_lanes_or_clock(const show::Node& node) {
   return node.role == show::Role::device || node.role == show::Role::grandmaster;
@@ -66,11 +74,14 @@ class Planner {
     std::ranges::stable_sort(hosts, std::greater{}, [&](NodeId node) { return frames_[node]; });
     std::vector<std::size_t> tenants(cores.size());
     for (const NodeId node : hosts) {
-      const std::size_t own = take_lightest(cores, kCoresOfAnIdleHost + kSecondsForAHostsFrame * frames_[node]);
-      // One core's standbys are spread over all the others.
-      const std::size_t other = (own + 1 + tenants[own]++ % (cores.size() - 1)) % cores.size();
+      const double turns = kSecondsInEachLatency / seconds(show::latency_of(show_, show_.nodes[node]));
+      const std::size_t own = take_lightest(cores, kCoresOfAnIdleHost + turns + kSecondsForAHostsFrame * frames_[node]);
+      // One core's standbys are spread over the others that have no switch.
+      const std::vector<os::Core>& others = plan_.booting;
+      std::size_t other = (own + tenants[own]++) % others.size();
+      if (others[other] == cores[own]) other = (own + tenants[own]++) % others.size();
       plan_.places[node].cores = {cores[own]};
-      plan_.places[node].standby = {cores[other]};
+      plan_.places[node].standby = {others[other]};
     }
   }
 
@@ -83,7 +94,7 @@ class Planner {
     };
     std::ranges::stable_sort(groups, std::greater{}, load_of);
     for (const SwitchGroup& group : groups) {
-      const os::Core core = cores[take_lightest(cores, load_of(group))];
+      const os::Core core = cores[take_lightest(cores, kSwitchsPeak * load_of(group))];
       for (const NodeId node : group) plan_.places[node].cores = {core};
     }
   }
@@ -105,9 +116,11 @@ class Planner {
 
 CorePlan::Place CorePlan::place_to_boot(const show::Show& show, NodeId node) const {
   const Place& place = places[node];
-  if (show.nodes[node].role == show::Role::network_switch) return place;
-  const bool gives_way = show.nodes[node].role == show::Role::device && place.priority != os::Priority::ordinary;
-  return {booting, gives_way ? kLowestRealTime : place.priority};
+  const show::Role role = show.nodes[node].role;
+  const bool is_switch = role == show::Role::network_switch;
+  if (place.priority == os::Priority::ordinary) return {is_switch ? place.cores : booting};
+  if (is_switch) return {background, kBootsFirst};
+  return {booting, role == show::Role::device ? kLowestRealTime : kBootsFirst};
 }
 
 CorePlan share_all_cores(const show::Show& show, std::span<const os::Core> cores) {

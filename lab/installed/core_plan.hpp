@@ -25,8 +25,8 @@ struct CorePlan {
     std::vector<os::Core> standby{};  ///< for a device's second lane. If empty, the device shares out `cores` itself
   };
 
-  /// Where a process starts and reads its show. A device does that below all that have booted, since on a box of its
-  /// own it would hold up no other node either.
+  /// Where a process starts and reads its show. It does that below all that have booted, since on a box of its own it
+  /// would hold up no other node either.
   Place place_to_boot(const show::Show& show, NodeId node) const;
 
   std::vector<Place> places;         ///< by NodeId, for the threads that have deadlines

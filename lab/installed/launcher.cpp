@@ -76,7 +76,7 @@ class Launcher {
       requests_.answer_waiting();
       const TrueTime due = conductor_.advance(clock_.now());
       plant_.settle(now);
-      if (due - now > rig::MemoryGauge::kTimeToRead) weigh_next_process();
+      weigh_next_process();
       std::this_thread::sleep_for(std::min({due, end, now + kRound}) - clock_.now());
     }
   }

@@ -76,7 +76,7 @@ class ProbeChannel {
     int run = -1;      ///< the descriptor of shared memory with the SharedRun
     int network = -1;  ///< and of the node's network namespace, if it has one
     bool wants_samples = false;
-    CoreSet background;  ///< these four are of a host: see CorePlan
+    CoreSet background;  ///< for these four, see CorePlan
     CoreSet cores;
     CoreSet standby;
     os::Priority priority{};

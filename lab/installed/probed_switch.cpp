@@ -211,8 +211,15 @@ Result<> SwitchProbes::run(std::vector<switching::SwitchPlan> plans, switching::
     return std::make_unique<ModelledHardware>(Context{run_, *sources, *channel_of(enclosure.plan().node), enclosure},
                                               now);
   };
-  return switching::run_switches(std::move(plans), options,
-                                 [&] { return channels_.front().header().run_is_over || stop(); });
+  ProbeChannel::Header& header = channels_.front().header();
+  return switching::run_switches(std::move(plans), options, [&, has_place = false]() mutable {
+    // It has booted below the nodes that are playing.
+    if (!std::exchange(has_place, true) && header.priority != os::Priority::ordinary) {
+      header.real_time = os::set_priority(header.priority);
+      header.cores.enter();
+    }
+    return header.run_is_over || stop();
+  });
 }
 
 }  // namespace corvane::installed
