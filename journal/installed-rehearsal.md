@@ -73,6 +73,16 @@ The cold start varies so much that one run ranks these only loosely. Stalls of a
 
 The 11 gaps were at one device, just as it began. Its control thread had taken routes while its first lane was still touching memory as an ordinary thread, or so the code allowed. Memory is now touched first.
 
+**Hosts on the switches' cores were a mistake at 30 ms.** On the quiet machine bad-night then missed deadlines only as red's core switch returned, and changeover at most scenes and restarts. There were two causes.
+
+- A returning switch booted at its full priority, on a core with lanes, for 30 to 50 ms. It now boots below them. A short night showed the miss before, and not after.
+- When all devices are spoken to at once, a switch wakes each of them, and its core goes from about 45% to 70% on the Xeon. On the slower EPYC that probably starved the hosts beside it, which was not shown directly. A switch now counts 1.4 times in the plan, so hosts share its core only when their own are fuller.
+
+The plan first had a console at half its cost. With 1.6 µs a frame in place of 0.9, and less for each host, the hosts' cores at 10 ms went from 64–81% to 55–67%. The host was calmer in the second run, so only the narrower spread counts.
+
+At 10 ms the laboratory's own code is about 1.5 of 14 cores: the collector 0.4, the test signal 0.3, and no other function over 0.15. It was left alone.
+Loading Highway's library takes 4 ms of each boot, as it measures a timer. That too was left.
+
 | The club, quiet, at 4 ms; all held | Needed, ms: p50 / p99.99 / max | Cores: hosts / switches / launcher |
 |---|---|---|
 | on any of 32 cores | 1.29 / 2.16 / 2.72 | 2.30 / 0.97 / 1.56 |

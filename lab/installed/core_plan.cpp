@@ -19,8 +19,8 @@ constexpr double kMostCoresForEachBusyCore = 4;
 
 /// What the processes cost, in cores. See journal/installed-rehearsal.md.
 constexpr double kCoresOfAnIdleHost = 0.004;
-constexpr double kSecondsInEachLatency = 220e-6;  ///< a host's turns come more often as its latency shortens
-constexpr double kSecondsForAHostsFrame = 0.9e-6;
+constexpr double kSecondsInEachLatency = 100e-6;  ///< a host's turns come more often as its latency shortens
+constexpr double kSecondsForAHostsFrame = 1.6e-6;
 constexpr double kCoresOfAnIdleSwitch = 0.01;
 constexpr double kSecondsForASwitchsFrame = 0.4e-6;
 
