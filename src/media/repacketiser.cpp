@@ -110,7 +110,28 @@ std::optional<Repacketiser::Terms> Repacketiser::terms() const {
     if (proof.is_proved && proof.last && proof.last_size == proof.proved_size)
       terms.examples[leg] = {*proof.last, proof.proved_size};
   }
+  for (PacketNumber packet = std::max(newest_ + 1 - Terms::kMostBegun, resume_from_); packet <= newest_; ++packet) {
+    const std::size_t index = static_cast<std::size_t>(packet) % slots_.size();
+    const Slot& slot = slots_[index];
+    if (slot.packet != packet || (slot.brought.red | slot.brought.blue).count() * our_unit_bytes_ == slot_bytes_)
+      continue;
+    Terms::Begun& begun = terms.begun.emplace_back(Terms::Begun{slot});
+    std::copy_n(&contents_[index * slot_bytes_], slot_bytes_, begun.content.begin());
+  }
   return terms;
+}
+
+void Repacketiser::take_over(const Terms::Begun& begun) {
+  const std::size_t index = static_cast<std::size_t>(begun.slot.packet) % slots_.size();
+  Slot& slot = slots_[index];
+  if (slot.packet > begun.slot.packet) return;
+  if (slot.packet < begun.slot.packet) slot = {begun.slot.packet};
+  const Units lacking = (begun.slot.brought.red | begun.slot.brought.blue) & ~(slot.brought.red | slot.brought.blue);
+  for (std::size_t at = 0; lacking.any() && at < slot_bytes_; at += our_unit_bytes_) {
+    if (lacking[at / our_unit_bytes_])
+      std::copy_n(&begun.content[at], our_unit_bytes_, &contents_[index * slot_bytes_ + at]);
+  }
+  for (const Leg leg : kLegs) slot.brought[leg] |= begun.slot.brought[leg];
 }
 
 std::span<const Repacketiser::Whole> Repacketiser::take_on_terms(const Terms& terms, Leg leg, Bytes packet,
@@ -131,6 +152,7 @@ std::span<const Repacketiser::Whole> Repacketiser::take_on_terms(const Terms& te
   shift_ = terms.shift;
   offset_of_terms_ = terms.clock.offset;
   resume_from_ = terms.resume_from;
+  for (const Terms::Begun& begun : terms.begun) take_over(begun);
   leg_ = leg;
   completed_.clear();
   take_samples(*stamp, payload);

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <bitset>
+#include <boost/container/static_vector.hpp>
 #include <memory>
 #include <optional>
 #include <span>
@@ -58,10 +59,18 @@ class Repacketiser {
       std::size_t bytes = 0;
     };
 
+    /// One of our packets of which the first lane has only some pieces. A standby may have skipped those.
+    struct Begun {
+      Slot slot;
+      std::array<std::uint8_t, wire::kMaxDatagramPayload> content;
+    };
+    static constexpr PacketNumber kMostBegun = 4;
+
     ForeignClock::Steady clock;
     Duration shift{};
     PacketNumber resume_from = 0;
     PerLeg<std::optional<Example>> examples{};
+    boost::container::static_vector<Begun, kMostBegun> begun{};
   };
   std::optional<Terms> terms() const;
 
@@ -103,6 +112,7 @@ class Repacketiser {
     FormatProof proof;
   };
 
+  void take_over(const Terms::Begun& begun);
   void change_shift(Duration shift);
   bool is_in_sequence(Leg leg, const wire::RtpHeader& header);
   bool is_on_its_grid(Leg leg, std::int64_t ticks) const;

@@ -148,7 +148,8 @@ void CardBridge::record(std::span<const float* const> in, std::size_t frames) {
     const Resampler::Pass pass = from_card_.plan(step, frames - done, Resampler::kMostOut);
     for (std::size_t channel = 0; channel < in.size(); ++channel) {
       if (const std::size_t later = channel + kChannelsAhead; later < in.size())
-        inputs_.ring(later).prefetch(recorded_until_ - inputs_.delay_in_use(later), std::int64_t(pass.written) + 16);
+        inputs_.ring(later).prefetch_to_write(recorded_until_ - inputs_.delay_in_use(later),
+                                              std::int64_t(pass.written) + 16);
       from_card_.run(inputs_.own(channel).history, in[channel] + done, samples.data());
       to_levels(samples.data(), levels.data(), pass.written);
       deliver(channel, recorded_until_ - inputs_.delay_in_use(channel), std::span(levels).first(pass.written));
@@ -187,7 +188,7 @@ void CardBridge::play(std::span<float* const> out, std::size_t frames) {
     const std::int64_t first = taken_until_.fetch_add(static_cast<std::int64_t>(pass.read));
     for (std::size_t channel = 0; channel < out.size(); ++channel) {
       if (const std::size_t later = channel + kChannelsAhead; later < out.size())
-        outputs_.ring(later).prefetch({first + output_delay(later)}, std::int64_t(pass.read) + 16);
+        outputs_.ring(later).prefetch_to_write({first + output_delay(later)}, std::int64_t(pass.read) + 16);
       CardChannels::Own& output = outputs_.own(channel);
       const std::span taken = std::span(samples).first(pass.read);
       const std::int64_t from = first + output_delay(channel);

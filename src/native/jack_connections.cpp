@@ -37,18 +37,24 @@ void JackConnections::note_joined(jack_client_t* client, jack_port_t* port, cons
   bool is_card_away = false;
   for (auto& [name, peer] : peers_) {
     if (joined.contains(name)) continue;
+    peer.is_seen = false;
     if (!peer.parted_at) peer.parted_at = periods;
     peer.checks_since_parted = std::min(peer.checks_since_parted + 1, kChecksUntilGone);
     if (peer.is_card && !jack_port_by_name(client, name.c_str())) peer.is_awaited = true;
     is_card_away |= peer.is_card;
   }
   for (const std::string& name : joined) {
+    // JACK finds a port by comparing every name, so a large desk must not ask again at each check.
+    if (const auto known = peers_.find(name); known != peers_.end() && known->second.is_seen) {
+      known->second.came_meanwhile &= is_card_away;
+      continue;
+    }
     const jack_port_t* found = jack_port_by_name(client, name.c_str());
     if (!found) continue;
     const bool is_card = (jack_port_flags(found) & JackPortIsPhysical) != 0;
     const bool is_new = !peers_.contains(name);
     Peer& peer = peers_[name];
-    peer = {.is_card = is_card, .came_meanwhile = is_card_away && (is_new || peer.came_meanwhile)};
+    peer = {.is_card = is_card, .came_meanwhile = is_card_away && (is_new || peer.came_meanwhile), .is_seen = true};
     if (!is_new) continue;
     spdlog::debug("{} is joined to {}", jack_port_name(port), name);
     // The crew has repatched the port. But only a card replaces a card for good.

@@ -52,6 +52,7 @@ class JackConnections {
     bool is_awaited = false;
     bool is_card = false;
     bool came_meanwhile = false;  ///< it was joined while a card was away
+    bool is_seen = false;         ///< it was joined at the last check
     int checks_since_parted = 0;
     std::optional<std::uint64_t> parted_at{};  ///< in periods
     std::optional<std::uint64_t> found_at{};   ///< likewise, when an awaited port appeared

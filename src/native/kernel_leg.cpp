@@ -54,7 +54,8 @@ std::string KernelLeg::describe() const {
 
 MediaLeg& KernelLeg::add_lane(WakeEvent& wake) {
   are_lanes_stale_ = true;
-  return *lanes_.emplace_back(Lane{std::make_unique<KernelMediaLeg>(leg_, control_), &wake}).leg;
+  const KernelMediaLeg* first = lanes_.empty() ? nullptr : lanes_.front().leg.get();
+  return *lanes_.emplace_back(Lane{std::make_unique<KernelMediaLeg>(leg_, control_, first), &wake}).leg;
 }
 
 void KernelLeg::prepare_media(std::size_t outputs, Duration latency) {

@@ -62,7 +62,11 @@ Haul KernelMediaLeg::collect(std::span<const pollfd> polled, Taker& taker) {
 Haul KernelMediaLeg::collect_as_standby(Taker& taker) {
   Haul all;
   for (const SharedSocket& socket : links_.get().receivers) all += collect_socket(*socket, taker);
-  for (const auto& ring : links_.get().rings) all += collect_ring(*ring, taker);
+  for (const auto& ring : links_.get().rings) {
+    // The two lanes' copies of a frame have the same stamp.
+    if (first_ != nullptr) ring->drop_before(first_->finished_until_.get());
+    all += collect_ring(*ring, taker);
+  }
   return all;
 }
 
@@ -94,6 +98,7 @@ Haul KernelMediaLeg::collect_ring(PacketRing& ring, Taker& taker) {
     const std::size_t some = std::min(count - taken, ArrivalBatch::kMost);
     for (std::size_t ahead = 0; ahead < some; ++ahead) take_entry(ring.at(ahead), taker);
     arrivals_.flush(taker);
+    finished_until_.set(ring.stamp(some - 1));
     for (const std::size_t end = taken + some; taken < end; ++taken) ring.pop();
   }
   return {count, count == kRingBatch};

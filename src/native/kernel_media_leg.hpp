@@ -32,8 +32,9 @@ class KernelMediaLeg final : public MediaLeg {
     std::vector<std::shared_ptr<PacketRing>> rings{};  ///< all but the last take nothing new
   };
 
-  /// `control` is raised when a switch's query comes.
-  KernelMediaLeg(Leg leg, WakeEvent& control) : leg_(leg), control_(control) {}
+  /// `control` is raised when a switch's query comes. A standby is given the `first` lane's leg, which outlives it.
+  KernelMediaLeg(Leg leg, WakeEvent& control, const KernelMediaLeg* first = nullptr)
+      : leg_(leg), control_(control), first_(first) {}
 
   // For control.
 
@@ -64,12 +65,14 @@ class KernelMediaLeg final : public MediaLeg {
   Leg leg_;
   ArrivalBatch arrivals_{leg_};
   WakeEvent& control_;
+  const KernelMediaLeg* first_;
   StampClock system_clock_;
   TrueTime comparison_due_;
   std::unique_ptr<Inbox> inbox_ = std::make_unique<Inbox>();
   std::atomic<bool> has_query_ = false;
   std::atomic<bool> has_heard_outgoing_ = false;
   Published<Links> links_;
+  alignas(64) Relaxed<std::int64_t> finished_until_;  ///< the kernel's stamp of the last frame that this lane has taken
 };
 
 }  // namespace corvane::native

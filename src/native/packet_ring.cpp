@@ -134,8 +134,8 @@ std::size_t PacketRing::waiting(std::size_t most) const {
 }
 
 // The kernel queues a whole copy of a frame that is too long for the ring.
-MutableBytes PacketRing::read_long_frame() {
-  iovec span{long_frame_.data(), long_frame_.size()};
+MutableBytes PacketRing::read_long_frame(std::size_t most) {
+  iovec span{long_frame_.data(), most};
   mmsghdr message{{.msg_iov = &span, .msg_iovlen = 1}};
   if (recvmmsg(number(), &message, 1, 0, nullptr) < 0 && recvmmsg(number(), &message, 1, 0, nullptr) < 0)
     return {};  // the first call may only have reported that the interface once went down
@@ -148,8 +148,8 @@ PacketRing::Entry PacketRing::at(std::size_t ahead) {
   }
   tpacket2_hdr& header = frame(ahead);
   auto* start = reinterpret_cast<std::uint8_t*>(&header);
-  const MutableBytes bytes =
-      header.tp_status & TP_STATUS_COPY ? read_long_frame() : MutableBytes(start + header.tp_mac, header.tp_snaplen);
+  const MutableBytes bytes = header.tp_status & TP_STATUS_COPY ? read_long_frame(kLongestFrame)
+                                                               : MutableBytes(start + header.tp_mac, header.tp_snaplen);
   std::uint16_t segment_bytes = 0;
   std::memcpy(&segment_bytes, start + header.tp_mac - kVirtioHeaderBytes + kSegmentBytesAt, sizeof segment_bytes);
   // The card has checked it, or it never met a card and is unfinished. Zero means that there is none to check.
@@ -172,6 +172,17 @@ PacketRing::Entry PacketRing::at(std::size_t ahead) {
 void PacketRing::pop() {
   std::atomic_ref(frame(0).tp_status).store(TP_STATUS_KERNEL, std::memory_order_release);
   if (++next_ == frames_) next_ = 0;
+}
+
+std::int64_t PacketRing::stamp(std::size_t ahead) const {
+  return std::int64_t{frame(ahead).tp_sec} * 1'000'000'000 + frame(ahead).tp_nsec;
+}
+
+void PacketRing::drop_before(std::int64_t until) {
+  for (; waiting(1) > 0 && stamp(0) < until; pop()) {
+    __builtin_prefetch(&frame(kLookAhead));
+    if (frame(0).tp_status & TP_STATUS_COPY) read_long_frame(kVirtioHeaderBytes);
+  }
 }
 
 void PacketRing::clear_error() const {

@@ -49,6 +49,12 @@ class PacketRing {
   Entry at(std::size_t ahead);
   void pop();
 
+  /// Of one that has come: when it did, in nanoseconds of the system's clock.
+  std::int64_t stamp(std::size_t ahead) const;
+
+  /// Pops the oldest frames unread, for as long as they came before that.
+  void drop_before(std::int64_t stamp);
+
   /// Or poll() would go on reporting that the interface once went down.
   void clear_error() const;
 
@@ -58,7 +64,7 @@ class PacketRing {
     void operator()(std::uint8_t* memory) const;
   };
 
-  MutableBytes read_long_frame();
+  MutableBytes read_long_frame(std::size_t most);
   tpacket2_hdr& frame(std::size_t ahead) const;
 
   Descriptor socket_;

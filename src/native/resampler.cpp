@@ -27,11 +27,8 @@ std::size_t taps_for(double from_rate, double lower_rate) {
   return 8 * static_cast<std::size_t>(std::ceil(from_rate / (lower_rate - 2 * audible)));
 }
 
-/// Lagrange's, for a place that is `x` after the second of four points.
-std::array<float, 4> cubic_weights(float x) {
-  return {-x * (x - 1) * (x - 2) / 6, (x + 1) * (x - 1) * (x - 2) / 2, -(x + 1) * x * (x - 2) / 2,
-          (x + 1) * x * (x - 1) / 6};
-}
+/// The table of the short filter, whose cubic runs through the samples themselves.
+constexpr std::array<float, 16 + kMostLanes> kShortTable{1, 0, 0, 0, 0, 1, 0, 0, 0, 0, 1, 0, 0, 0, 0, 1};
 
 }  // namespace
 
@@ -97,19 +94,34 @@ void Resampler::prepare_filter() {
   for (std::size_t output = 0; output < pass_.written; ++output)
     filter_.rows = std::max(filter_.rows, first_row(output) + taps);
   CORVANE_ASSERT(filter_.rows <= filter_.coefficients.size());
+  if (filter_.rows == taps && pass_.written > 0 && interpolate_together()) return;
   if (filter_.rows > taps) std::fill_n(filter_.coefficients.begin(), filter_.rows, Filter::Row{});
   for (std::size_t output = 0; output < pass_.written; ++output) {
-    const double fraction = places_[output].fraction;
-    if (is_short_) {
-      std::ranges::copy(cubic_weights(static_cast<float>(fraction)), row_.begin());
-    } else {
-      const auto phase = static_cast<std::size_t>(fraction * kPhases);
-      const auto between = static_cast<float>(fraction * kPhases - static_cast<double>(phase));
-      blend_rows(&table_[phase * taps_], taps_, cubic_weights(between), row_.data());
-    }
+    const double phase = phase_of(output);
+    interpolate_row(rows_from(std::floor(phase)), taps, static_cast<float>(phase - std::floor(phase)), row_.data());
     Filter::Row* const rows = &filter_.coefficients[first_row(output)];
     for (std::size_t tap = 0; tap < taps; ++tap) rows[tap].by_output[output] = row_[tap];
   }
+}
+
+/// In rows of the table.
+double Resampler::phase_of(std::size_t output) const { return places_[output].fraction * (is_short_ ? 1 : kPhases); }
+
+const float* Resampler::rows_from(double phase) const {
+  return is_short_ ? kShortTable.data() : &table_[static_cast<std::size_t>(phase) * taps_];
+}
+
+/// At nearly equal rates, all of a pass's outputs lie among the same four rows. False if they do not.
+bool Resampler::interpolate_together() {
+  const double middle = std::floor(phase_of(pass_.written / 2));
+  Filter::Row places;
+  for (std::size_t output = 0; output < pass_.written; ++output) {
+    const double place = phase_of(output) - middle;
+    if (place < -0.5 || place > 1.5) return false;
+    places.by_output[output] = static_cast<float>(place);
+  }
+  filter_.interpolate(rows_from(middle), places);
+  return true;
 }
 
 void Resampler::run(History& history, const float* in, float* out) {

@@ -55,6 +55,9 @@ class Resampler {
   };
 
   void prepare_filter();
+  double phase_of(std::size_t output) const;
+  const float* rows_from(double phase) const;
+  bool interpolate_together();
 
   bool has_equal_rates_ = false;
   bool is_short_ = false;

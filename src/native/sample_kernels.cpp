@@ -47,12 +47,33 @@ void filter_vectors(const float* window, const Filter& filter, float* out) {
   }
 }
 
-void blend_vectors(const float* rows, std::size_t width, const std::array<float, 4>& weights, float* row) {
+/// Lagrange's cubic through four points, at `x` after the second.
+template <class Point>
+HWY_INLINE auto cubic(hn::Vec<decltype(kFloats)> x, const Point& point) {
+  const auto one = hn::Set(kFloats, 1);
+  const auto inner = hn::Mul(hn::Mul(x, hn::Sub(x, one)), hn::Set(kFloats, 1.0F / 6));
+  const auto outer = hn::Mul(hn::Mul(hn::Add(x, one), hn::Sub(x, hn::Add(one, one))), hn::Set(kFloats, 0.5F));
+  const auto ends = hn::MulAdd(hn::Mul(inner, hn::Sub(hn::Add(one, one), x)), point(0),
+                               hn::Mul(hn::Mul(inner, hn::Add(x, one)), point(3)));
+  return hn::MulAdd(hn::Mul(outer, hn::Sub(x, one)), point(1), hn::NegMulAdd(hn::Mul(outer, x), point(2), ends));
+}
+
+void interpolate_outputs(const float* table, const Filter::Row& places, Filter& filter) {
+  const std::size_t rows = filter.rows;
+  Filter::Row* const coefficients = filter.coefficients.data();
+  for (std::size_t first = 0; first < filter.outputs; first += hn::Lanes(kFloats)) {
+    const auto x = hn::Load(kFloats, &places.by_output[first]);
+    for (std::size_t row = 0; row < rows; ++row) {
+      const auto point = [&](std::size_t each) HWY_ATTR { return hn::Set(kFloats, table[each * rows + row]); };
+      hn::Store(cubic(x, point), kFloats, &coefficients[row].by_output[first]);
+    }
+  }
+}
+
+void interpolate_taps(const float* table, std::size_t width, float place, float* row) {
   for (std::size_t at = 0; at < width; at += hn::Lanes(kFloats)) {
-    auto sum = hn::Zero(kFloats);
-    for (std::size_t each = 0; each < weights.size(); ++each)
-      sum = hn::MulAdd(hn::Set(kFloats, weights[each]), hn::LoadU(kFloats, rows + each * width + at), sum);
-    hn::StoreU(sum, kFloats, row + at);
+    const auto point = [&](std::size_t each) HWY_ATTR { return hn::LoadU(kFloats, table + each * width + at); };
+    hn::StoreU(cubic(hn::Set(kFloats, place), point), kFloats, row + at);
   }
 }
 
@@ -79,14 +100,19 @@ HWY_AFTER_NAMESPACE();
 namespace corvane::native {
 
 HWY_EXPORT(filter_vectors);
-HWY_EXPORT(blend_vectors);
+HWY_EXPORT(interpolate_outputs);
+HWY_EXPORT(interpolate_taps);
 HWY_EXPORT(vectors_to_levels);
 HWY_EXPORT(vectors_to_samples);
 
 void Filter::run(const float* window, float* out) const { HWY_DYNAMIC_DISPATCH(filter_vectors)(window, *this, out); }
 
-void blend_rows(const float* rows, std::size_t width, const std::array<float, 4>& weights, float* row) {
-  HWY_DYNAMIC_DISPATCH(blend_vectors)(rows, width, weights, row);
+void Filter::interpolate(const float* table, const Row& places) {
+  HWY_DYNAMIC_DISPATCH(interpolate_outputs)(table, places, *this);
+}
+
+void interpolate_row(const float* table, std::size_t width, float place, float* row) {
+  HWY_DYNAMIC_DISPATCH(interpolate_taps)(table, width, place, row);
 }
 
 void to_levels(const float* samples, std::uint32_t* levels, std::size_t count) {

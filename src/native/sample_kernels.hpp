@@ -24,14 +24,19 @@ struct Filter {
   /// It may work out all kMostOutputs.
   void run(const float* window, float* out) const;
 
+  /// Sets all the coefficients. Each output's lie on the cubics through four rows of a table, which follow each other
+  /// and are each `rows` long, at its place after the second.
+  void interpolate(const float* table, const Row& places);
+
   std::vector<Row> coefficients;
   std::size_t rows = 0;  ///< of those, that are in use
   std::size_t outputs = 0;
   std::array<std::size_t, kMostOutputs / kMostLanes> starts{};
 };
 
-/// Makes `row` the weighted sum of four `rows`, which follow each other and are each `width` long.
-void blend_rows(const float* rows, std::size_t width, const std::array<float, 4>& weights, float* row);
+/// Gives `row` the same coefficients as Filter::interpolate() would an output at `place`, from rows that are `width`
+/// long.
+void interpolate_row(const float* table, std::size_t width, float place, float* row);
 
 /// From a full scale of 1 to 24 bits. What is beyond them is clipped, and NaN is silence.
 void to_levels(const float* samples, std::uint32_t* levels, std::size_t count);

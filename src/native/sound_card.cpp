@@ -256,7 +256,8 @@ void SoundCard::write(std::span<const media::RouteGroup::Member> routes, const m
     const media::SampleTime fire = block.fire + route.later_by;
     for (std::size_t channel = 0; channel < route.channels; ++channel) {
       SoundRing& ring = bridge_.output(route.output + channel);
-      ring.prefetch(fire + static_cast<std::int64_t>(frames) + kSamplesAhead, static_cast<std::int64_t>(frames));
+      ring.prefetch_to_write(fire + static_cast<std::int64_t>(frames) + kSamplesAhead,
+                             static_cast<std::int64_t>(frames));
       ring.put(fire, &block.content[(route.first_channel + channel) * kSampleBytes], stride, frames);
     }
   }

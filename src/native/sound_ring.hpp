@@ -103,7 +103,16 @@ class SoundRing {
 
   /// Fetches so many samples into this core's cache, ahead of their use.
   void prefetch(media::SampleTime first, std::int64_t count = 1) {
+    for (std::int64_t n = 0; n < count; n += kSlotsInLine) __builtin_prefetch(&slot(first + n));
+  }
+
+  /// The same, for samples that are about to be put or taken.
+  void prefetch_to_write(media::SampleTime first, std::int64_t count) {
+#ifdef __x86_64__  // where the compiler would need a flag for this, though every such processor takes it
+    for (std::int64_t n = 0; n < count; n += kSlotsInLine) asm("prefetchw %0" : : "m"(slot(first + n)));
+#else
     for (std::int64_t n = 0; n < count; n += kSlotsInLine) __builtin_prefetch(&slot(first + n), 1);
+#endif
   }
 
  private:
@@ -112,12 +121,21 @@ class SoundRing {
 
   template <class Visit>
   void for_each_slot(media::SampleTime first, std::size_t count, const Visit& visit) {
-    for (std::size_t n = 0; n < count;) {
+    if (Slot* const next = &slot(first); count <= static_cast<std::size_t>(slots_.data() + slots_.size() - next))
+        [[likely]] {
+      const std::uint32_t mark = lap(first);
+      // The shortest packets have six frames, and the others a multiple of that.
+      std::size_t n = 0;
+      for (; n + 6 <= count; n += 6) {
+#pragma GCC unroll 6
+        for (std::size_t more = 0; more < 6; ++more) visit(next[n + more], mark, n + more);
+      }
+      for (; n < count; ++n) visit(next[n], mark, n);
+      return;
+    }
+    for (std::size_t n = 0; n < count; ++n) {
       const media::SampleTime sample = first + static_cast<std::int64_t>(n);
-      const std::uint32_t mark = lap(sample);
-      Slot* next = &slot(sample);
-      const std::size_t end = std::min<std::size_t>(count, n + (slots_.data() + slots_.size() - next));
-      for (; n < end; ++n) visit(*next++, mark, n);
+      visit(slot(sample), lap(sample), n);
     }
   }
 

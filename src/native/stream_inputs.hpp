@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <filesystem>
 #include <list>
@@ -53,7 +54,7 @@ class InputFiles {
   };
 
   struct Files {
-    std::map<std::uint32_t, std::shared_ptr<File>> by_ssrc;
+    boost::unordered_flat_map<std::uint32_t, std::shared_ptr<File>> by_ssrc;
     FileSchedule schedule;
     FileSchedule if_outdated{};                           ///< see PlaybackWatch
     boost::unordered_flat_set<std::uint32_t> sent{};      ///< the SSRCs of all the device's streams

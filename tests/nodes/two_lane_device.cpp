@@ -8,12 +8,13 @@ namespace {
 constexpr int kFrameBytes = 24;
 constexpr int kPacketSamples = 48;
 
-LocalTime first_arrival_after(LocalTime time) {
-  const LocalTime in_this_millisecond = time - Duration{time.ns} % 1ms + TwoLaneDevice::kTick;
-  return in_this_millisecond > time ? in_this_millisecond : in_this_millisecond + 1ms;
-}
-
 }  // namespace
+
+/// After `from` and until `to`. Foreign packets come in nearly every tick.
+bool TwoLaneDevice::has_arrivals(LocalTime from, LocalTime to) const {
+  const LocalTime in_this_millisecond = from - Duration{from.ns} % 1ms + kTick;
+  return foreign_ ? from < to : (in_this_millisecond > from ? in_this_millisecond : in_this_millisecond + 1ms) <= to;
+}
 
 LocalTime TwoLaneDevice::take_turn(std::size_t lane, LocalTime at) {
   tasks_[lane]->begin_turn(at);
@@ -25,7 +26,7 @@ LocalTime TwoLaneDevice::take_turn(std::size_t lane, LocalTime at) {
 LocalTime TwoLaneDevice::run_sleeping_lane() {
   Lane& lane = lanes_[0];
   const LocalTime at = now();
-  const bool has_packets = first_arrival_after(lane.read_until) <= at;
+  const bool has_packets = has_arrivals(lane.read_until, at);
   if (lane.is_woken.exchange(false) || at >= lane.due || (has_packets && !is_resting_)) {
     is_resting_ = has_packets;
     lane.due = std::min(take_turn(0, at), at + (is_resting_ ? platform::longest_rest(kLatency) : 50ms));
@@ -40,7 +41,7 @@ LocalTime TwoLaneDevice::run_watching_standby() {
   const bool is_woken = lane.is_woken.exchange(false);
   if (!is_woken && at < lane.due) return at + kTick;
   lane.read_until = std::max(lane.read_until, committed_.get());
-  if (is_woken || look_interval_ == 0ns || schedule_.is_overdue(at, first_arrival_after(lane.read_until) <= at)) {
+  if (is_woken || look_interval_ == 0ns || schedule_.is_overdue(at, has_arrivals(lane.read_until, at))) {
     const LocalTime due = take_turn(1, at);
     look_interval_ = due == LocalTime::never() ? 0ns : due - at;
     lane.due = at + look_interval_;

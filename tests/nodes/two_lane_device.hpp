@@ -121,6 +121,7 @@ class TwoLaneDevice final : media::ReceiverActions {
   LocalTime run_watching_standby();
   LocalTime take_turn(std::size_t lane, LocalTime at);
   void wake_player() override { lanes_[0].is_woken = lanes_[1].is_woken = true; }
+  bool has_arrivals(LocalTime from, LocalTime to) const;
   void deliver(platform::MediaTask& task, LocalTime at) const;
   Bytes own_packet(StreamId id, media::PacketNumber packet, MutableBytes buffer) const;
   Bytes foreign_packet(StreamId id, media::PacketNumber packet, MutableBytes buffer) const;

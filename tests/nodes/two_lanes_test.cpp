@@ -67,6 +67,7 @@ TEST(SeededLanes, LoseNothingOfAForeignStreamWhileEitherOneStalls) {
   for (std::uint64_t seed = 0; seed < seeds() / 2; ++seed) {
     SCOPED_TRACE(seed);
     TwoLaneDevice device(seed, std::array{48, 12, 35}[seed % 3]);
+    if (seed % 2 == 0) device.share_one_ring();
     run(device, seed, {.stalls_one_at_a_time = true, .lead = 2ms});
     const TwoLaneDevice::Verdict verdict = device.judge();
     ASSERT_EQ(verdict.fault, "");
@@ -77,6 +78,7 @@ TEST(SeededLanes, LoseNothingOfAForeignStreamWhileEitherOneStalls) {
 TEST(SeededLanes, PlayNothingWrongOfAForeignStreamWhileBothAndControlStall) {
   for (std::uint64_t seed = 0; seed < seeds() / 2; ++seed) {
     TwoLaneDevice device(seed, std::array{48, 12, 35}[seed % 3]);
+    if (seed % 4 < 2) device.share_one_ring();
     run(device, seed, {.with_delays = seed % 2 == 0, .lead = -2ms});
     ASSERT_EQ(device.judge().fault, "") << "seed " << seed;
   }
