@@ -25,8 +25,10 @@ using Eight = std::int16_t __attribute__((vector_size(16)));
 using FourWide = std::uint32_t __attribute__((vector_size(16)));
 using EightUnsigned = std::uint16_t __attribute__((vector_size(16)));
 
-Eight larger(Eight one, Eight other) { return one > other ? one : other; }
-Eight smaller(Eight one, Eight other) { return one < other ? one : other; }
+EightUnsigned larger(EightUnsigned one, EightUnsigned other) { return one > other ? one : other; }
+
+/// Negative full scale wraps to 32,768.
+EightUnsigned size_of(Eight samples) { return std::bit_cast<EightUnsigned>(samples < 0 ? -samples : samples); }
 
 /// The top 16 bits of eight samples, `step` bytes apart.
 Eight eight_at(const std::uint8_t* first, std::size_t step) {
@@ -45,20 +47,15 @@ Eight eight_at(const std::uint8_t* first, std::size_t step) {
 
 /// Eight at a time, or the meters of 1,024 outputs would add half to a turn.
 [[gnu::always_inline]] inline int peak_of(Bytes content, std::size_t at, std::size_t step) {
-  Eight highest{};
-  Eight lowest{};
+  EightUnsigned peaks{};
   const std::uint8_t* sample = content.data() + at;
   const std::uint8_t* const end = content.data() + content.size();
-  for (const std::uint8_t* last = end - std::min(content.size(), 7 * step); sample < last; sample += 8 * step) {
-    const Eight samples = eight_at(sample, step);
-    highest = larger(highest, samples);
-    lowest = smaller(lowest, samples);
-  }
-  lowest = smaller(lowest, -highest);
-  lowest = smaller(lowest, __builtin_shufflevector(lowest, lowest, 4, 5, 6, 7, 4, 5, 6, 7));
-  lowest = smaller(lowest, __builtin_shufflevector(lowest, lowest, 2, 3, 2, 3, 4, 5, 6, 7));
-  lowest = smaller(lowest, __builtin_shufflevector(lowest, lowest, 1, 1, 2, 3, 4, 5, 6, 7));
-  int most = -lowest[0];
+  for (const std::uint8_t* last = end - std::min(content.size(), 7 * step); sample < last; sample += 8 * step)
+    peaks = larger(peaks, size_of(eight_at(sample, step)));
+  peaks = larger(peaks, __builtin_shufflevector(peaks, peaks, 4, 5, 6, 7, 4, 5, 6, 7));
+  peaks = larger(peaks, __builtin_shufflevector(peaks, peaks, 2, 3, 2, 3, 4, 5, 6, 7));
+  peaks = larger(peaks, __builtin_shufflevector(peaks, peaks, 1, 1, 2, 3, 4, 5, 6, 7));
+  int most = peaks[0];
   for (; sample < end; sample += step)
     most = std::max(most, std::abs(static_cast<std::int16_t>(load_be<std::uint16_t>(sample))));
   return most;
@@ -94,7 +91,8 @@ Meter::Meter(const Route& route) : output_(route.output) {
 }
 
 void Meter::measure(const Block& block) {
-  if (block.group != nullptr) return measure_group(block);
+  if (block.group != nullptr) [[unlikely]]
+    return measure_group(block);
   if (const auto* audio = std::get_if<AudioFormat>(&block.route.stream.format)) {
     listen(block.content, audio->channels, block.route.first_channel,
            std::span(peaks_).subspan(block.route.output - output_, block.route.channels));
@@ -104,7 +102,7 @@ void Meter::measure(const Block& block) {
   has_moved_.store(true, kRelaxed);
 }
 
-void Meter::measure_group(const Block& block) {
+[[gnu::noinline]] void Meter::measure_group(const Block& block) {
   const std::size_t channels = std::get<AudioFormat>(block.route.stream.format).channels;
   for (const RouteGroup::Member& member : block.group->members) {
     listen(block.content, channels, member.first_channel, member.meter->peaks_);
