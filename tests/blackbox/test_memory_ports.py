@@ -5,7 +5,7 @@ import contextlib
 import pytest
 from memory_machine import Machine
 from namespaces import LEGS
-from pace import CONTENT, at_every_pace
+from pace import CONTENT, at_every_pace, at_paces
 from sound import assert_played, await_more_sound, await_sound, read_sound
 
 SHOW = """
@@ -68,3 +68,22 @@ def test_a_jack_of_the_other_colour_is_refused(tmp_path, red, blue):
         machine = Machine(tmp_path, CONTENT, cleanup, SHOW, ["amp"])
         amp = machine.start("device", "amp", "--red", tmp_path / red, "--blue", tmp_path / blue, "--key", tmp_path / "amp.key")
         assert amp.wait() == 2 and "give one that ends in" in amp.log.read_text()
+
+
+@at_paces("deadlines")
+def test_no_sample_is_lost_at_10_ms_while_each_lane_stalls_in_turn_and_only_blue_can_wake_the_standby(machine):
+    folder, pace = machine.folder, machine.pace
+    machine.show.write_text(SHOW.replace("100ms", "10ms").replace('to = "box"', 'to = "amp"'))
+    machine.start_switch("blue")
+    machine.start_node("grandmaster", "gm", "--disk", folder / "gm.disk")
+    box = machine.start_node("run", "box", "--lanes", 2, "--api", machine.api, key="show")
+    amp = machine.start_node("device", "amp", "--lanes", 2, "--listen", folder, "--disk", folder / "amp.disk")
+    amp.await_line("plays music")
+    pace.sleep(1)
+    for device in (box, amp):
+        for thread in (device.process.pid, device.thread_named("standby")):
+            device.stall(thread)
+            pace.sleep(0.5)
+        device.await_line("takeovers by the second lane")
+    amp.interrupt()
+    assert_played(pace, read_sound(folder / "amp.wav"), machine.noise, seconds=2.5)
