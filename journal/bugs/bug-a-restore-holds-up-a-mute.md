@@ -17,7 +17,9 @@ If that has over 2,000 routes, the API's background thread lists it.
 
 **Cost.** A large list waits its turn behind files, and a caller's ninth waiting read gets 503. The turn that queues a restore still grows with its scenes.
 
-An edit of the show is still one turn: for 40 racks, 43,000 allocations with 10 scenes and 150,000 with 100. No fix was tried.
+An edit of the show is still one turn. For 40 racks it made 43,000 allocations with 10 scenes and 150,000 with 100.
+Each of a receiver's streams is now looked up once for all its scenes, and a scene's backups are checked only if their streams change.
+Ten times the scenes then no longer double that turn, but it grows with the plant.
 Its losses must be those of one moment, so to judge it in parts needs a way to tell which tables have changed between them.
 
 **Test.** `large_requests_test.cpp`, `test_large_scenes.py`. The open part is `tests/bugs/an-edit-of-the-show-holds-up-a-mute`.

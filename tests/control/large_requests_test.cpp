@@ -148,5 +148,12 @@ TEST_F(LargeRequests, ScenesMakeNoTurnOfAnApplyMuchLonger) {
   EXPECT_LT(work_of_an_apply(96), with_few * 2);
 }
 
+// tests/bugs/an-edit-of-the-show-holds-up-a-mute
+TEST_F(LargeRequests, DISABLED_NoTurnOfAnApplyIsMuchLongerThanThatOfOneEdit) {
+  const Blob file = model.edited_file([&](Plant& plant) { plant.devices[0].delay_samples = 48; });
+  const std::uint64_t one_edit = longest_turn_of(request(add(0, 2, 1)));
+  EXPECT_LT(longest_turn_of(request(ApplyShow{file})), one_edit * 10);
+}
+
 }  // namespace
 }  // namespace corvane::control::test
