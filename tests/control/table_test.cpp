@@ -247,7 +247,7 @@ TEST_F(OneTable, ATableThatLacksARowRanksBelowEveryOtherCopy) {
 }
 
 TEST_F(OneTable, ASparesUneditedTableGivesWayToAFullerOneThatItsStoreLacked) {
-  const auto grant_for = [](const Attachment& attachment, std::uint64_t placed, std::uint64_t epoch) {
+  const auto grant_for = [](Attachment& attachment, std::uint64_t placed, std::uint64_t epoch) {
     proto::Grant grant;
     grant.set_challenge(attachment.answer({})->challenge());
     grant.mutable_stamp()->set_placed(placed);

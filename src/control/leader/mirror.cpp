@@ -334,8 +334,10 @@ void Mirror::pair_copies(Leg leg, const proto::TableReport& report, LocalTime ar
 
 Mirror::Reported Mirror::hear(Leg leg, const proto::TableReport& report, LocalTime arrived) {
   if (session_ == 0 || report.session() != session_) return Reported::nothing;
+  const std::uint64_t heard_before = heard_on_both_;
   pair_copies(leg, report, arrived);
-  owes_answer_ = true;
+  // The last answer also serves a repeat that was waiting to be read as that answer left.
+  owes_answer_ |= arrived >= answered_at_ || (heard_on_both_ > heard_before && !table_.open_receipts().empty());
   const proto::TableStamp& stamp = report.delta().head().stamp();
   if (stamp.session() != session_ || std::is_lt(compare(stamp, table_.stamp()))) return Reported::nothing;
   if (has_reported_ && std::is_eq(compare(stamp, table_.stamp()))) return Reported::nothing;
@@ -343,6 +345,7 @@ Mirror::Reported Mirror::hear(Leg leg, const proto::TableReport& report, LocalTi
     detach();
     return Reported::nothing;
   }
+  owes_answer_ = true;
   const bool is_first = !std::exchange(has_reported_, true);
   if (is_first) {
     if (!std::exchange(has_been_live_, true)) first_reported_version_ = table_.head().version();
@@ -390,6 +393,7 @@ Message Mirror::next_message(std::uint64_t released, LocalTime now, Duration lag
     invite.set_session(session_);
     return invite;
   }
+  answered_at_ = now;
   proto::Ops ops;
   ops.set_session(session_);
   ops.set_sequence(ops_sequence_);

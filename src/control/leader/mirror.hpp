@@ -192,6 +192,7 @@ class Mirror {
   std::uint64_t heard_on_both_ = 0;
   std::uint64_t ops_sequence_ = 0;
   bool owes_answer_ = false;
+  LocalTime answered_at_;  ///< when the last Ops was made
   Backoff repeat_;
 };
 

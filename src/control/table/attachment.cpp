@@ -6,6 +6,7 @@ namespace corvane::control {
 namespace {
 
 constexpr Duration kFirstRepeat = 20ms;
+constexpr Duration kSlowestFirstRepeat = 200ms;
 constexpr Duration kSlowestRepeat = 400ms;
 constexpr std::size_t kOneDatagram = 1200;
 
@@ -40,8 +41,9 @@ void Attachment::detach() {
   report_.clear_delta();
 }
 
-std::optional<proto::Hello> Attachment::answer(const proto::Invite& invite) const {
+std::optional<proto::Hello> Attachment::answer(const proto::Invite& invite) {
   if (session() != 0 && invite.session() == session()) return std::nullopt;
+  has_said_hello_ = true;
   proto::Hello hello;
   hello.set_nonce(invite.nonce());
   hello.set_challenge(challenge_);
@@ -110,6 +112,7 @@ void Attachment::attach(const proto::Grant& grant) {
   report_.clear_delta();
   report_.clear_held();
   is_hurried_ = false;
+  is_answered_ = true;
 }
 
 std::set<Table::Key> Attachment::stamp_changes() {
@@ -124,6 +127,7 @@ std::set<Table::Key> Attachment::stamp_changes() {
 
 void Attachment::note_mirrored(std::uint64_t seq) {
   if (seq > table_.stamp().seq() || (base_ && base_->session() == session() && base_->seq() >= seq)) return;
+  is_answered_ = true;
   base_ = table_.stamp();
   base_->set_seq(seq);
   std::erase_if(unreported_, [&](const auto& each) { return each.second <= seq; });
@@ -148,7 +152,12 @@ bool Attachment::is_long() const { return report_.ByteSizeLong() > kOneDatagram;
 
 void Attachment::hurry() {
   is_hurried_ = true;
-  backoff_ = kFirstRepeat;
+  backoff_ = std::clamp(answer_time_, kFirstRepeat, kSlowestFirstRepeat);
+}
+
+void Attachment::time_answers(LocalTime now) {
+  if (std::exchange(is_answered_, false) && asked_at_) answer_time_ = now - *std::exchange(asked_at_, std::nullopt);
+  if (std::exchange(has_said_hello_, false)) asked_at_ = now;
 }
 
 LocalTime Attachment::report_due(bool is_wanted) const {
@@ -161,6 +170,7 @@ LocalTime Attachment::report_due(bool is_wanted) const {
 const proto::TableReport& Attachment::report(LocalTime now) {
   // A long one is sent again as it was, so that its pieces add up.
   if (std::exchange(is_hurried_, false) || !is_long()) report_.set_sequence(report_.sequence() + 1);
+  if (report_.has_delta() && !asked_at_) asked_at_ = now;
   repeat_at_ = now + backoff_;
   backoff_ = std::min(2 * backoff_, kSlowestRepeat);
   return report_;

@@ -22,7 +22,7 @@ class Attachment {
   /// The table has been read from the disk.
   void detach();
 
-  std::optional<proto::Hello> answer(const proto::Invite& invite) const;
+  std::optional<proto::Hello> answer(const proto::Invite& invite);
 
   /// Whether to attach() by this grant. If so, the table has become the mirror if that is ahead.
   enum class Verdict : std::uint8_t { ignored, keeps_table, took_mirror };
@@ -51,6 +51,9 @@ class Attachment {
   void hurry();
   void set_held(std::uint64_t batch) { report_.set_held(batch); }
 
+  /// In each turn. A leader that was slow to answer is busy, so the next report waits as long to be repeated.
+  void time_answers(LocalTime now);
+
   /// When to call report(). One with nothing new is sent again only while it `is_wanted`.
   LocalTime report_due(bool is_wanted) const;
   const proto::TableReport& report(LocalTime now);
@@ -71,6 +74,11 @@ class Attachment {
   bool is_hurried_ = false;
   LocalTime repeat_at_;
   Duration backoff_{};
+
+  bool has_said_hello_ = false;  ///< these two are of the present turn
+  bool is_answered_ = false;
+  std::optional<LocalTime> asked_at_;
+  Duration answer_time_{};
 };
 
 }  // namespace corvane::control
