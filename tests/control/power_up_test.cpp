@@ -33,6 +33,18 @@ TEST_F(AControllerThatStarts, CallsTheBoxesTenTimesASecondUntilAllHaveAnswered) 
   EXPECT_EQ(beacons_in_a_second(), 2);
 }
 
+TEST(AFirstNight, WaitsForNoSyncOfARacksDiskOnceTheShowIsFounded) {
+  Model model(small_plant(20));
+  model.node(1).power_off();  // so that the controller must listen
+  model.run_for(1s);
+  ASSERT_EQ(model.controller().desk->show()->version, 0);
+  EXPECT_FALSE(model.node(0).agent->is_confirmed());
+  EXPECT_FALSE(model.controller().desk->devices().at(0).reconciled);
+  model.node(0).disk.slowness = 10s;
+  model.run_for(400ms);
+  EXPECT_TRUE(model.node(0).agent->is_confirmed());
+}
+
 TEST_F(AControllerThatStarts, RepeatsNothingWhileTheAnswerMayBeInItsOwnQueue) {
   constexpr Duration kLag = 150ms;
   const NodeId controller = model.controller().id;
@@ -52,6 +64,12 @@ TEST_F(AControllerThatStarts, RepeatsNothingWhileTheAnswerMayBeInItsOwnQueue) {
   model.wiretap.clear();
   while (desk().devices().empty() || !desk().devices()[0].reconciled) model.run_for(10ms);
   EXPECT_LE(sent(model, controller, 0), 12);
+
+  model.run_for(2s);
+  model.wiretap.clear();
+  ASSERT_EQ(ask(add(0, 2, 1), 600ms).outcome, Outcome::acknowledged);
+  EXPECT_LE(sent(model, controller, 0), 4);
+  EXPECT_LE(sent(model, 0, controller), 7);
 }
 
 TEST_F(ARackThatStarts, InTheMiddleOfASwapNeverSoundsTheOldRouteThoughAnEditWaitsForAnotherStream) {

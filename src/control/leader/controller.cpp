@@ -162,7 +162,8 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::I
     return true;
   }
   // A new leader must learn the show from the boxes, which would else report only within a second.
-  if (term_ && delivery.message && !term_->show().boxes().find(delivery.signer.holder)) {
+  // Each leg's copy brings a question, since a box may take either for the twin of an earlier one.
+  if (term_ && (delivery.message || delivery.is_known) && !term_->show().boxes().find(delivery.signer.holder)) {
     const Member* member = nodes_.contains(delivery.from) ? member_at(nodes_.at(delivery.from)) : nullptr;
     if (member && member->has_settings() && (member->is_keeper || !term_->show().is_founded()))
       transport_.send(delivery.signer.holder, proto::ShowDirective{}, delivery.signer, leg);

@@ -59,6 +59,20 @@ void name_sources(proto::Op& version, const Mirror& mirror, const Plant& plant) 
   }
 }
 
+bool brings_foreign_source(const Mailbox& mailbox) {
+  return std::ranges::any_of(mailbox.entries(), [](const auto& each) {
+    return std::ranges::any_of(each.second.op.sources(),
+                               [](const auto& it) { return media::is_foreign(it.stream().id()); });
+  });
+}
+
+bool ends_on_version(const Mailbox& mailbox, const ShowId& version) {
+  const Mailbox::Entries& entries = mailbox.entries();
+  const auto last =
+      std::find_if(entries.rbegin(), entries.rend(), [](const auto& it) { return it.second.op.has_show(); });
+  return last != entries.rend() && last->second.op.show().id() == version.digest;
+}
+
 }  // namespace
 
 Receivers::Receivers(const Plant& plant, KeyServer& sender, std::vector<Event>& events, Listener& listener, Life life)
@@ -147,7 +161,8 @@ void Receivers::touch(Uid receiver) {
 }
 
 void Receivers::learn_sources(const Mirror& mirror) const {
-  for (const Table* table : {&mirror.table(), &mirror.outlook()}) {
+  for (const Table* table :
+       {&mirror.table(), brings_foreign_source(mirror.mailbox()) ? &mirror.outlook() : &mirror.table()}) {
     for (auto each = table->sources().rbegin(); each != table->sources().rend() && is_foreign_key(each->first); ++each)
       plant_.learn({each->second});
   }
@@ -311,6 +326,8 @@ bool Receivers::forget_needless(Uid receiver) {
 
 /// A version reaches a table through its mailbox, ahead of any edit that is read by it.
 void Receivers::queue_version(Mirror& mirror, LocalTime now) {
+  // An outlook is dear, and as a plant starts every receiver has this version waiting.
+  if (is_founded_ && ends_on_version(mirror.mailbox(), show_)) return;
   const Table& outlook = mirror.outlook();
   if ((is_founded_ && outlook.show().id() == show_.digest) ||
       (mirror.device().removed && outlook.show().outputs() == 0))
@@ -342,6 +359,15 @@ void Receivers::queue_closings(Mirror& mirror, LocalTime now) {
 
 bool Receivers::runs_the_show(const Mirror& mirror) const {
   return is_founded_ && mirror.link().status() && mirror.link().status()->show == show_;
+}
+
+/// A session costs a sync of the store and one of the device's disk. On a first night the leader must listen for a
+/// second before it founds the show, so blank devices are given their sessions meanwhile. Such a device is not live,
+/// and is sent no entry, until it runs the show and has reported.
+bool Receivers::may_attach(const Mirror& mirror) const {
+  const std::optional<Status>& status = mirror.link().status();
+  return runs_the_show(mirror) || (is_first_night_ && mirror.table().head().ByteSizeLong() == 0 && status &&
+                                   status->show.uid == show_.uid && status->show.version == 0);
 }
 
 /// Empty if the entry must wait for the answer.
@@ -444,7 +470,8 @@ void Receivers::hear(Leg leg, Uid receiver, Message&& message, std::uint64_t dig
   if (auto* status = std::get_if<Status>(&message)) return hear(leg, mirror, std::move(*status), digest, arrived, now);
   if (const auto* report = std::get_if<proto::TableReport>(&message)) return hear(leg, mirror, *report, arrived, now);
   const auto* hello = std::get_if<proto::Hello>(&message);
-  if (!hello || !runs_the_show(mirror) || !mirror.has_invited(*hello)) return;
+  if (!hello || !may_attach(mirror) || !mirror.has_invited(*hello)) return;
+  if (!runs_the_show(mirror) && hello->head().ByteSizeLong() > 0) return;
   // A fork goes by whether the store is old, which only the other devices can show.
   const auto has_shown = [](const auto& each) { return each.second.has_been_live(); };
   const bool is_fork = mirror.table().stamp().epoch() > 0 && may_have_forked(hello->head(), mirror.table().head());
@@ -521,6 +548,8 @@ void Receivers::tell(const Mirror& mirror, const std::vector<Incident>& incident
 }
 
 void Receivers::hear(Leg leg, Mirror& mirror, const proto::TableReport& report, LocalTime arrived, LocalTime now) {
+  // See may_attach(). A device of an earlier build reports at once.
+  if (!mirror.is_live() && (!mirror.link().status() || mirror.link().status()->show.version == 0)) return;
   const bool was_in_doubt = mirror.is_in_doubt();
   const Mirror::Reported reported = mirror.hear(leg, report, arrived);
   if (report.session() == mirror.table().stamp().session()) timer_.note_held(mirror.device().uid, report.held());
@@ -595,7 +624,7 @@ LocalTime Receivers::poll_due(const Mirror& mirror, LocalTime now) const {
 }
 
 LocalTime Receivers::due(const Mirror& mirror, LocalTime now) const {
-  return may_lead_ && runs_the_show(mirror) ? mirror.due(now) : LocalTime::never();
+  return may_lead_ && may_attach(mirror) ? mirror.due(now) : LocalTime::never();
 }
 
 void Receivers::attend(Uid receiver, LocalTime now) {

@@ -123,6 +123,9 @@ class Receivers {
   void hear_status_again(Leg leg, Uid receiver, LocalTime arrived);
   void note_missing_pieces(Uid receiver);
 
+  /// See ShowLeader::is_first_night().
+  void note_first_night(bool is_first_night) { is_first_night_ = is_first_night; }
+
   /// See Backoff::note_sent().
   void set_lag(Duration lag) { lag_ = lag; }
 
@@ -167,6 +170,7 @@ class Receivers {
   void queue_version(Mirror& mirror, LocalTime now);
   void queue_closings(Mirror& mirror, LocalTime now);
   bool runs_the_show(const Mirror& mirror) const;
+  bool may_attach(const Mirror& mirror) const;
   void clear_entries(Mirror& mirror, LocalTime now);
   std::optional<Result<>> admit(const Mirror& mirror, const Mailbox::Entry& entry, LocalTime now) const;
   LocalTime due(const Mirror& mirror, LocalTime now) const;
@@ -189,6 +193,7 @@ class Receivers {
   std::set<std::uint64_t> ancestors_;
   std::uint64_t file_ = 0;  ///< see proto::Op
   bool is_founded_ = false;
+  bool is_first_night_ = false;
   bool is_cut_off_ = false;
   bool has_rival_ = false;
   bool has_lost_contact_ = false;  ///< with a receiver, while cut off, since the store last proved old

@@ -100,6 +100,7 @@ LocalTime Term::run(bool may_lead, bool may_have_rival, LocalTime now) {
   now_ = now;
   LocalTime next = may_lead ? show_.run(now) : show_.stand_by(now);
   receivers_.note_cut_off(may_have_rival && !(may_lead && show_.is_attached() && !show_.has_unheard_rival(now)), now);
+  receivers_.note_first_night(show_.is_first_night());
   receivers_.keep_room_of([this] { return std::as_const(show_).applies().leaving(); });
   if (receivers_.knows_store_is_old() && !std::exchange(has_old_store_, true)) {
     memos_.drop_inherited_schedules();

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kFirstRepeat = 20ms;
 constexpr Duration kSlowestRepeat = 400ms;
 constexpr Duration kLongestBurst = 250us;
+/// A busy leader's turns are long. Nothing plays before the first version, so it may make up for that much of each.
+constexpr Duration kLongestFirstBurst = 3ms;
 constexpr Duration kSlowestSource = 100ms;
 
 /// So many boxes are given a copy, and so many must have it before the others are given their settings.
@@ -155,7 +157,8 @@ std::optional<proto::ShowDirective> Distributor::directive_for(const Box& box) c
 }
 
 LocalTime Distributor::send(LocalTime now) {
-  line_free_ = std::max(line_free_, now);
+  const bool is_first = published().version == kFirstShowVersion;
+  line_free_ = std::max(line_free_, now - std::min(lag_, is_first ? kLongestFirstBurst : 0ns));
   while (!agenda_.empty() && agenda_.begin()->first <= now && line_free_ < now + kLongestBurst) {
     const Holder holder = agenda_.begin()->second;
     const Box& box = *boxes_.find(holder);

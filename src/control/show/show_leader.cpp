@@ -12,8 +12,8 @@ namespace corvane::control {
 namespace {
 
 constexpr Duration kReviewInterval = 100ms;
-/// A review reads every box, so a large plant's routine news is gathered for this long for each thousand boxes.
-constexpr Duration kGathering = 2ms;
+/// A review reads every box, so a large plant's routine news is gathered for this long for each 250 boxes.
+constexpr Duration kGathering = 500us;
 /// A leader that is alone begins a round for each keeper with a higher promise, and for each version that it fetches.
 constexpr int kMostRoundsAlone = 16;
 constexpr Duration kRivalsTurn = 1s;
@@ -402,7 +402,7 @@ bool ShowLeader::hear(Leg leg, ControlTransport::Signer signer, proto::ShowRepor
   const auto is_known = [&](const ShowId& theirs) { return theirs.version == 0 || theirs == id(); };
   const bool is_routine = !chunk && box->has_place() && !box->member->is_keeper && is_known(box->runs()) &&
                           is_known(id_of(box->report.copy().version()));
-  const Duration gathering = is_routine ? std::ssize(boxes_.all()) / 1000 * kGathering : 0ns;
+  const Duration gathering = is_routine ? std::ssize(boxes_.all()) / 250 * kGathering : 0ns;
   if (has_progressed && gathering > 0ns) review_at_ = std::min(review_at_, now + gathering);
   is_stirred_ |= has_progressed && gathering == 0ns;
   distributor_.hear(*box, has_progressed, now);

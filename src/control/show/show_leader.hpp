@@ -65,6 +65,8 @@ class ShowLeader {
 
   /// Until then the file is listed unconfirmed, requests are queued, and no receiver is attached.
   bool is_founded() const { return register_.is_founded(); }
+  /// Whether neither the store nor any box that has been heard has a show, other than the one that the file founds.
+  bool is_first_night() const { return others_.all().empty() && (!is_founded() || id() == first_); }
 
   enum class Relation : std::uint8_t { same, behind, ahead, fork };
   /// Of the version that a node runs. One that has only a file is behind.

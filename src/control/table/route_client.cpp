@@ -374,6 +374,7 @@ LocalTime RouteClient::run(LocalTime now, const std::optional<Timeline>& clock) 
   if (disk_ == Disk::opening) return next_run_ = LocalTime::never();
 
   const auto sample = clock ? std::optional(media::sample_at(clock->show_time(now))) : std::nullopt;
+  attachment_.time_answers(now);
   next_run_ = run_ops(now, sample);
   next_run_ = std::min(next_run_, follow_table(now, sample));
   next_run_ = std::min(next_run_, drive_outputs(now));
@@ -472,6 +473,8 @@ void RouteClient::update_confirmed() {
 }
 
 LocalTime RouteClient::report(LocalTime now) {
+  // A leader that has yet to found the show has no use for a report.
+  if (status().show.version == 0) return LocalTime::never();
   const auto is_held = [&](const proto::Op& op) { return op.batch() > inbox_.released; };
   if (std::exchange(inbox_.is_new, false) && now >= held_told_at_ + kHeldRepeat &&
       std::ranges::any_of(inbox_.ops, is_held)) {
