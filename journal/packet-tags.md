@@ -29,7 +29,7 @@ So a stream of 64 channels costs its receiver 0.3% of a core, and 1080p50 would 
 |---|---|
 | A header extension | PipeWire 0.3.65 cannot step over one. |
 | SRTP's trailer | Others would take it for samples. |
-| **Two CSRCs** | Nothing. 0.1.0 reads the first pairs as source tags and an odd count as fingerprints, so the pair goes between them. |
+| **Two CSRCs** | Nothing that we knew of, but see [GStreamer](breaking-the-switch.md#what-broke). 0.1.0 reads the first pairs as source tags and an odd count as fingerprints, so the pair goes between them. |
 
 One CSRC's 32 bits would let a forger at line rate through a few times a day.
 

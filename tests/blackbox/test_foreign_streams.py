@@ -5,6 +5,7 @@ ahead of where it was first heard. So on the real clock no latency keeps a stall
 """
 
 import json
+import re
 import subprocess
 import sys
 
@@ -14,6 +15,7 @@ from guests import API, Plant, sdp_by_hand
 from pace import at_every_pace, at_paces, at_real_limits
 from product import as_file
 from sound import assert_played, assert_unbroken, write_noise
+from test_successor_clients import StillOpen
 
 FFMPEG = ("ffmpeg", "-nostdin", "-loglevel", "warning", "-y")
 FROM_SDP = ("-protocol_whitelist", "file,udp,rtp", "-buffer_size", "4000000", "-i")
@@ -45,15 +47,25 @@ def await_sdp(pace, file):
     return file
 
 
-def start_gstreamer(plant, sdp, depayloader, file):
+def legs_by_sdpdemux(sdp):
+    return f"filesrc location={sdp} ! sdpdemux name=legs udpsrc0::buffer-size=4000000 udpsrc2::buffer-size=4000000 legs. ! both. legs."
+
+
+def legs_by_udpsrc(sdp):
+    """Of a stereo stream."""
+    red, blue = re.findall(r"c=IN IP4 ([.\d]+)", sdp.read_text())
+    leg = "port=5004 buffer-size=4000000 caps=application/x-rtp,media=audio,encoding-name=L24,clock-rate=48000,channels=2"
+    return f"udpsrc address={red} {leg} ! both. udpsrc address={blue} {leg}"
+
+
+def start_gstreamer(plant, sdp, depayloader, file, legs=legs_by_sdpdemux, environment=()):
     """On a machine of its own, so that it hears only what it has joined itself."""
-    roomy = "udpsrc0::buffer-size=4000000 udpsrc2::buffer-size=4000000"
-    merge = "legs. ! both. legs. ! funnel name=both forward-sticky-events=false ! rtpjitterbuffer"
-    pipeline = f"filesrc location={sdp} ! sdpdemux name=legs {roomy} {merge} ! {depayloader} ! filesink location={file}"
+    merge = "funnel name=both forward-sticky-events=false ! rtpjitterbuffer"
+    pipeline = f"{legs(sdp)} ! {merge} ! {depayloader} ! filesink location={file}"
     machine = plant.add_guest("gstreamer", 98)
     # Its two sockets share a port with SO_REUSEPORT, and this short cut of the kernel's then picks one at random.
     machine.run("sh", "-c", "echo 0 > /proc/sys/net/ipv4/udp_early_demux", check=True)
-    return machine.start(*gstreamer(pipeline))
+    return machine.start("env", *environment, *gstreamer(pipeline))
 
 
 def await_recording(program, file, size):
@@ -112,6 +124,31 @@ def test_ffmpeg_and_gstreamer_step_over_the_tags_of_a_plant_with_keys(hall):
     assert_unbroken(big_endian.reshape(-1, 2, 3)[..., ::-1], noise, seconds=1)
     await_end(plant.guest.start(*FFMPEG, *FROM_SDP, sdp, "-map", "0:0", "-t", "1", "-f", "s24le", hall.folder / "ffmpeg"))
     assert_unbroken(np.fromfile(hall.folder / "ffmpeg", np.uint8).reshape(-1, 2, 3), noise, seconds=0.99)
+
+
+@at_real_limits
+def test_gstreamer_plays_on_in_a_plant_with_keys_if_it_has_no_rtp_session(hall):
+    noise = write_noise(hall.folder / "music.wav")
+    plant = Plant(hall, keys=True)
+    plant.start()
+    file = hall.folder / "gst"
+    program = start_gstreamer(plant, plant.save_sdp("music"), "rtpL24depay", file, legs_by_udpsrc)
+    await_recording(program, file, 48_000 * 6)
+    hall.ip("link set dev gstreamer-red down")
+    assert_unbroken(await_recording(program, file, 8 * 48_000 * 6).reshape(-1, 2, 3)[..., ::-1], noise, seconds=8)
+
+
+@pytest.mark.xfail(reason="an open bug", strict=True, raises=StillOpen)
+def test_gstreamers_rtp_session_does_not_take_each_tag_for_a_new_source(hall):
+    """It keeps them all, and after a few seconds it cannot keep up."""
+    write_noise(hall.folder / "music.wav")
+    plant = Plant(hall, keys=True)
+    plant.start()
+    file = hall.folder / "gst"
+    program = start_gstreamer(plant, plant.save_sdp("music"), "rtpL24depay", file, environment=["GST_DEBUG=rtpsession:5"])
+    await_recording(program, file, 24_000 * 6)
+    if (sources := program.log.read_text().count("created new CSRC")) > 100:
+        raise StillOpen(f"{sources} sources in half a second")
 
 
 @at_real_limits
