@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <array>
+
 #include "base/overloaded.hpp"
 #include "evidence/clock_number.hpp"
 #include "evidence/forms.hpp"
@@ -13,9 +15,6 @@
 namespace corvane::native {
 namespace {
 
-constexpr Duration kDrainInterval = 10ms;
-/// While no queue would fill by over a quarter in that time.
-constexpr Duration kQuietDrainInterval = 80ms;
 constexpr Duration kReportInterval = 1s;
 
 /// A lane's queue grows with its traffic up to this.
@@ -97,11 +96,9 @@ NodeLog::NodeLog(const show::Show& show, NodeId node, std::size_t threads,
   for (std::size_t thread = 0; thread < threads; ++thread) inputs_.emplace_back(room_for(thread));
   LogTime::set_time_zone(show.timing.time_zone_minutes);
   thread_ = std::jthread([this](const std::stop_token& stop) {
-    bool is_quiet = false;
     for (TrueTime report_due = machine_now(); !stop.stop_requested();) {
-      const Duration interval = is_quiet ? kQuietDrainInterval : kDrainInterval;
-      std::this_thread::sleep_for(interval);
-      is_quiet = drain(false) * seconds(kQuietDrainInterval) / seconds(interval) < 0.25;
+      std::this_thread::sleep_for(pace_.interval());
+      drain(false);
       if (machine_now() < report_due) continue;
       report_due = machine_now() + kReportInterval;
       tell_gaps();
@@ -154,18 +151,17 @@ std::string NodeLog::stream_name(StreamId stream) {
   return stream < show_.streams.size() ? show_.streams[stream].name : "a stream of an earlier table";
 }
 
-/// Returns the share of its room that the fullest queue had filled.
-double NodeLog::drain(bool is_last) {
-  double fullest = 0;
+void NodeLog::drain(bool is_last) {
+  std::array<DrainPace::Fill, kMostThreads> fills{};
   for (std::size_t thread = 0; thread < inputs_.size(); ++thread) {
     Input& input = inputs_[thread];
     const std::size_t records = input.pass_on(merger_.input(thread));
-    fullest = std::max(fullest, static_cast<double>(records) / static_cast<double>(input.room));
+    fills.at(thread) = {records, input.room};
     const std::size_t grown = records > input.room / 2 ? std::min(2 * input.room, kLongestBacklog) : 0;
     input.make_room(std::max(room_for(thread), grown));
   }
   merger_.release(*this, is_last);
-  return fullest;
+  pace_.note(std::span(fills).first(inputs_.size()));
 }
 
 void NodeLog::write(const evidence::Record& record) {

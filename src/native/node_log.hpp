@@ -14,6 +14,7 @@
 
 #include "evidence/precedence_filter.hpp"
 #include "evidence/record_merger.hpp"
+#include "native/drain_pace.hpp"
 #include "native/fired_tally.hpp"
 #include "show/show.hpp"
 
@@ -62,7 +63,7 @@ class NodeLog final : private evidence::Sink {
   void write(const evidence::Record& record) override;
   std::string stream_name(StreamId stream);
   std::size_t room_for(std::size_t thread) const;
-  double drain(bool is_last);
+  void drain(bool is_last);
   void tell(const evidence::Record& record);
   void tell_start(const evidence::RouteStarted& route);
   void tell_clock(const timing::ClockStatus& status);
@@ -77,6 +78,7 @@ class NodeLog final : private evidence::Sink {
   bool wants_samples_;  ///< a listener or a program may, and the evidence does not
   std::size_t room_to_send_;
   std::deque<Input> inputs_;
+  DrainPace pace_;
   evidence::RecordMerger merger_;
   bool starts_on_backup_ = false;  ///< the next route to start
   std::optional<timing::ClockStatus> clock_;
