@@ -72,6 +72,16 @@ Three `late` nights left the list. [A fix of the checker](narrowing-the-checker.
 The last five nights of that table came from about 550 fresh `--mixed --two-stores` nights, on builds from before their fixes. After the last fix, 400 from 745000000 had no wrong answer.
 The `late` ones were not traced. 743000059 lost six packets. In 744000292, 745000196, 745000239 and 745000285 a request was still pending at the end.
 
+## Scenes that the wait for the keepers held up
+
+The fix for 743000081 held an inherited scene's parts after the timer had chosen their new sample. The keepers took 0.4 to 0.9 s to read, and the sample was 0.2 s ahead. So three racks switched as their parts came, up to 20 ms apart. `plant_test` found that.
+
+The timer now chooses no sample while any of the scene's mailboxes is held. A scene that some rack is already armed for is not held at all, since the others must join it.
+One that the crew has armed for a given time, and that no rack has yet, still waits. If its time comes meanwhile it is late, and the reply says so.
+
+The checker's `ack` held. The reply named all three racks as late, and `late-for-scene` excuses a rack that was out of a controller's reach at any time since the request, even if a later leader chose a new sample.
+A narrower excuse needs the moment at which that sample was chosen, which the evidence lacks.
+
 ## Waiting for a backlog
 
 | Option | Why not |

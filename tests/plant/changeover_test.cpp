@@ -244,6 +244,17 @@ TEST(Changeover, ASceneWhoseSamplePassesWhileTheControllerIsDownStillSwitchesOnO
   }
 }
 
+TEST(Changeover, ANewLeaderArmsTheLastRackOfASceneWithoutWaitingForTheKeepers) {
+  const Rehearsal run(kShow, R"(
+    duration = "8s"
+    event = [{ at = "4.9s", for = "160ms", do = "cut", node = "amp-1", traffic = "control", direction = "down" },
+             { at = "5s", do = "swap-route", role = "amplifier", stream = "mics", together = true, in = "350ms" },
+             { at = "5.05s", for = "20ms", do = "power-off", role = "controller" }])");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::gaps, Promise::ack}));
+  EXPECT_EQ(run.facts<evidence::RouteStarted>("amp-1").back().from,
+            run.facts<evidence::RouteStarted>("amp-2").back().from);
+}
+
 TEST(Changeover, ReportsThatAStalledSwitchHasHeldDoNotPutASceneInThePast) {
   for (const auto* stall : {"2.2s", "2.7s", "3.2s", "3.7s"}) {
     const Rehearsal run(kShow, fmt::format(R"(

@@ -29,6 +29,7 @@ class Mailbox {
     std::optional<LocalTime> undated{};  ///< when it came, if show time was not known then
     Version first_tried = 0;             ///< as in proto::MailEntry
     std::size_t weight = 0;
+    bool is_armed_elsewhere = false;  ///< another receiver has taken its part of the same scene
   };
   using Entries = std::map<std::uint64_t, Entry>;
 

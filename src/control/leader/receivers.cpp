@@ -35,10 +35,10 @@ void end(proto::Op& op, const proto::Op::End& end) {
 }
 
 /// Another store may have refused an entry that this leader has found in its own, and a receiver that has lost its disk
-/// has no receipt to stop that. A mute waits for nobody.
+/// has no receipt to stop that. A mute waits for nobody, and nor does a scene that others are about to play.
 bool may_be_refused(const Mailbox::Entry& entry) {
   const proto::Op& op = entry.op;
-  return entry.inherited &&
+  return entry.inherited && !entry.is_armed_elsewhere &&
          ((op.has_patch() && !is_of_mutes(op)) || op.has_recall() || op.has_save() || op.has_erase());
 }
 
@@ -591,8 +591,12 @@ LocalTime Receivers::run(bool may_lead, LocalTime now) {
     for (const auto& [uid, mirror] : mirrors_) stirred_.insert(uid);
   }
   const auto sending = [this](const std::vector<Uid>& receivers) { return sending_time(receivers); };
+  const auto is_held_up = [&](Uid receiver) {
+    return listener_.is_asking_keepers(now) &&
+           std::ranges::any_of(at(receiver).mailbox().entries(), may_be_refused, &Mailbox::Entries::value_type::second);
+  };
   for (const SceneTimer::Started& scene :
-       timer_.run(is_founded_ && may_lead ? time_.show_time(now) : std::nullopt, now, sending)) {
+       timer_.run(is_founded_ && may_lead ? time_.show_time(now) : std::nullopt, now, sending, is_held_up)) {
     for (const Uid receiver : scene.receivers) touch(receiver);
     if (scene.moved_to) listener_.on_moved(scene.request, scene.digest, *scene.moved_to);
   }

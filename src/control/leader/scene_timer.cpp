@@ -114,7 +114,8 @@ std::optional<media::SampleTime> SceneTimer::armed_at(const Scene& scene) const 
 }
 
 std::vector<SceneTimer::Started> SceneTimer::run(std::optional<ShowTime> time, LocalTime now,
-                                                 const std::function<Duration(const std::vector<Uid>&)>& sending) {
+                                                 const std::function<Duration(const std::vector<Uid>&)>& sending,
+                                                 const std::function<bool(Uid)>& is_held_up) {
   std::vector<Started> started;
   if (!time) return started;
   if (!roll_call_ends_) roll_call_ends_ = std::max(now, addresses_by_.value_or(now)) + kLongestRollCall;
@@ -129,6 +130,7 @@ std::vector<SceneTimer::Started> SceneTimer::run(std::optional<ShowTime> time, L
     const bool is_overtaken = scene.is_inherited && media::time_of(scene.at) <= *time &&
                               std::any_of(scenes_.begin() + 1, scenes_.end(), is_missed_by_a_starting_rack);
     if (!is_ready(scene, is_overtaken ? *roll_call_ends_ : now)) break;
+    if (scene.is_movable && std::ranges::any_of(scene.receivers, is_held_up) && !armed_at(scene)) break;
     Started& its = started.emplace_back(Started{scene.request, scene.digest, {}, scene.receivers});
     media::SampleTime at = scene.at;
     if (scene.is_movable) {
@@ -159,11 +161,13 @@ void SceneTimer::start(const Scene& scene, media::SampleTime at, ShowTime time, 
   // Further ahead, a successor would have time to finish the work.
   const Duration ahead = media::time_of(at) - time;
   const bool is_held = scene.receivers.size() > 1 && ahead > 0ns && ahead < kLongestLead;
+  const bool is_armed = scene.is_inherited && armed_at(scene);
   for (const Uid receiver : scene.receivers) {
     Mirror& mirror = mirrors_.at(receiver);
     Mailbox::Entry* entry = mirror.edit_unsent(scene.request, scene.digest);
     if (!entry) continue;
     entry->awaits_timer = false;
+    entry->is_armed_elsewhere = is_armed;
     const media::SampleTime old{entry->op.at()};
     if (scene.is_movable && entry->op.has_at() && old != at && !has_armed_change(mirror, old, at)) {
       entry->op.set_at(at.n);

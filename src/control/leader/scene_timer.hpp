@@ -38,8 +38,10 @@ class SceneTimer {
     std::vector<Uid> receivers;
   };
   /// Lets go the scenes that are ready. `sending` says how long the parts of these receivers take to leave.
+  /// No sample is chosen while the mailbox of any receiver `is_held_up`, since its part could not leave in time.
   std::vector<Started> run(std::optional<ShowTime> time, LocalTime now,
-                           const std::function<Duration(const std::vector<Uid>&)>& sending);
+                           const std::function<Duration(const std::vector<Uid>&)>& sending,
+                           const std::function<bool(Uid)>& is_held_up);
   LocalTime roll_call_ends() const;
   /// Whether a rack that is starting will get the next scene as soon as the leader has show time.
   bool awaits_only_time() const;
