@@ -61,6 +61,7 @@ Each was traced from its evidence, and each fix has a small test of its own. Eac
 | 743000081 | Product | An old store had three patches queued, which another had refused. A rack with an empty disk took them 30 ms before the leader had read the keepers | A new leader holds the edits that it finds in its store until it has read the keepers, for 1.2 s at most, and ends those that were refused |
 | 744000153 | Product | A queued version was given the streams of earlier entries only as it was sent, by the show of that moment. So a channel that one apply removed and a later one added again stayed in a scene | A version names them as it is queued |
 | 744000249 | Checker | A pending apply left a route that it had not seen. It was acknowledged 13 s later, when that route had long gone, and the checker demanded `superseded` | The apply must say `superseded` only if the output still has what it left |
+| 750000187 | Product | A restore narrowed the stream of an armed backup, and an apply widened it again. The backup then took the new channel, which an armed route would not | The cue remembers the cut |
 
 For 710000658 we also considered letting the rack decide, by whether its cue had fired when the apply came. That is a guess too: the cue may have fallen due between the apply and its delivery.
 Our first fix for 730000027 asked what the boxes had run before their files were read, and so excused every refused forced apply. The planted fault found that.
@@ -69,7 +70,7 @@ Our first fix for 743000081 let a starting rack sound its old patch while its ed
 
 Three `late` nights left the list. [A fix of the checker](narrowing-the-checker.md) mended 1404400239 and 900008991. We did not trace why 582000289 passes, so its cause may remain. 543000079 now has a marked echo in place of its gap.
 
-The last five nights of that table came from about 550 fresh `--mixed --two-stores` nights, on builds from before their fixes. After the last fix, 400 from 745000000 had no wrong answer.
+The five nights from 741000001 to 744000249 came from about 550 fresh `--mixed --two-stores` nights, on builds from before their fixes. After the last fix, 400 from 745000000 had no wrong answer.
 The `late` ones were not traced. 743000059 lost six packets. In 744000292, 745000196, 745000239 and 745000285 a request was still pending at the end.
 
 ## Scenes that the wait for the keepers held up

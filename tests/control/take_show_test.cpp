@@ -104,6 +104,16 @@ TEST_F(NextVersion, AnArmedBackupWhoseStreamIsNarrowedGoesOnTheOutputsThatItStil
   EXPECT_THAT(feeds(), ElementsAre(Feed{{0, 1}, 0, 0, 0, FeedBackup{1}}, Feed{{1, 1}, 0, 1}));
 }
 
+TEST_F(NextVersion, AnArmedBackupDoesNotTakeAChannelThatWasRemovedAndAddedAgain) {
+  run(armed(edit(proto::Edit::BACKUP, {0, 2}, 1), 1000));
+  const auto format = std::exchange(plant.streams[1].source.stream.format, media::AudioFormat{1});
+  take_show();
+  plant.streams[1].source.stream.format = format;
+  take_show();
+  fire_cues(table, {1000});
+  EXPECT_THAT(feeds(), ElementsAre(Feed{{0, 1}, 0, 0, 0, FeedBackup{1}}, Feed{{1, 1}, 0, 1}));
+}
+
 TEST_F(NextVersion, AnArmedBackupOfAllRoutesStillSwitches) {
   run(armed(edit(proto::Edit::BACKUP, kAllOutputs, 1), 1000));
   take_show();

@@ -7,8 +7,8 @@
 namespace corvane::control {
 namespace {
 
-Result<> give_backup(const proto::Route& asked, Span span, const Table& table, Outputs& outputs,
-                     std::vector<bool>& set) {
+Result<> give_backup(const proto::Edit& edit, Span span, const Table& table, Outputs& outputs, std::vector<bool>& set) {
+  const proto::Route& asked = edit.route();
   const proto::ShowPart& show = table.show();
   const Source* backup = table.source(asked.stream());
   if (!backup) return fail("its stream has been removed from the show");
@@ -37,7 +37,7 @@ Result<> give_backup(const proto::Route& asked, Span span, const Table& table, O
   for (const Feed& route : routes) {
     for (int each = 0; each < route.outputs.count; ++each) {
       const std::uint32_t channel = route.backup->first_channel + each;
-      const bool fits = channel < channels_of(backup->stream);
+      const bool fits = channel < channels_of(backup->stream) && (!edit.has_cut_to() || channel < edit.cut_to());
       set_backup(outputs[route.outputs.first + each], fits ? asked.stream() : 0, channel);
       set[route.outputs.first + each] = true;
       all_fit &= fits;
@@ -58,7 +58,7 @@ void set_backup(proto::Output& output, StreamKey stream, std::uint32_t channel) 
 Result<> run_backup_edit(const proto::Edit& edit, Span span, const Table& table, Outputs& outputs,
                          std::vector<bool>& set) {
   const proto::Route& route = edit.route();
-  if (edit.verb() == proto::Edit::BACKUP) return give_backup(route, span, table, outputs, set);
+  if (edit.verb() == proto::Edit::BACKUP) return give_backup(edit, span, table, outputs, set);
   for (int index = span.first; index < span.end(); ++index) {
     proto::Output& output = outputs[index];
     if (output.backup() == 0) continue;

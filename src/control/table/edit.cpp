@@ -129,7 +129,7 @@ EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs) {
         result.met_a_lock = std::ranges::any_of(std::span(outputs).subspan(its.first, its.count), is_locked);
       return allowed.map([&] { return its; });
     });
-    if (result.trouble.empty() && (!span || edit.has_cut_to()))
+    if (result.trouble.empty() && (!span || (edit.has_cut_to() && !is_backup_edit(edit))))
       result.trouble = span ? "an edit of the show took away some of what it was to play" : span.error().message;
     if (!span) continue;
     if (is_backup_edit(edit)) {

@@ -23,6 +23,11 @@ proto::Route part_of(proto::Route route, std::uint32_t first, std::uint32_t end)
   return route;
 }
 
+/// A channel that a later version brings back is a new one.
+void cut_to(proto::Edit& edit, std::uint32_t end) {
+  edit.set_cut_to(edit.has_cut_to() ? std::min(edit.cut_to(), end) : end);
+}
+
 /// What is left of a table's streams and outputs in the next version of the show.
 class Remains {
  public:
@@ -92,13 +97,16 @@ class Remains {
       const std::uint32_t count = fitting(route, media::kMaxChannels);
       const std::uint32_t end = route.channel() + count;
       if (count == 0 || count < route.count() || (route.count() == 0 && narrowed_.contains(route.stream())))
-        edit.set_cut_to(edit.has_cut_to() ? std::min(edit.cut_to(), end) : end);
+        cut_to(edit, end);
       if (count == 0) route.clear_stream();
     }
     if (route.output() < show_.outputs() && route.count() != kAllOutputs.count)
       route.set_count(std::min(route.count(), show_.outputs() - route.output()));
     if (edit.verb() != proto::Edit::BACKUP) return;
-    if (narrowed_.contains(route.stream())) note_former_width(edit, narrowed_.at(route.stream()));
+    if (narrowed_.contains(route.stream())) {
+      note_former_width(edit, narrowed_.at(route.stream()));
+      cut_to(edit, channels_of(streams_.at(route.stream())));
+    }
     if (!streams_.contains(route.stream())) route.clear_stream();
   }
 
