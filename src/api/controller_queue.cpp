@@ -13,14 +13,15 @@ constexpr std::size_t kMostWaiting = 2048;
 
 bool ControllerQueue::has_room_for(Urgency urgency) {
   const std::scoped_lock lock(mutex_);
-  return waiting_.size() < kMostWaiting * (urgency == Urgency::mute ? 2 : 1);
+  return waiting_.size() - follow_ups_ < kMostWaiting * (urgency == Urgency::mute ? 2 : 1);
 }
 
 void ControllerQueue::add(Errand errand) {
   const std::scoped_lock lock(mutex_);
   ++asked_;
+  if (errand.urgency == Urgency::follow_up) ++follow_ups_;
   auto place = waiting_.end();
-  while (errand.urgency == Urgency::mute && place != waiting_.begin() && std::prev(place)->urgency == Urgency::usual)
+  while (errand.urgency == Urgency::mute && place != waiting_.begin() && std::prev(place)->urgency <= Urgency::usual)
     --place;
   waiting_.insert(place, std::move(errand));
 }
@@ -31,6 +32,7 @@ std::optional<ControllerQueue::Errand> ControllerQueue::take(const std::function
     return std::nullopt;
   Errand errand = std::move(waiting_.front());
   waiting_.pop_front();
+  if (errand.urgency == Urgency::follow_up) --follow_ups_;
   return errand;
 }
 

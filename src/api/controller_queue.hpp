@@ -10,7 +10,8 @@
 namespace corvane::api {
 
 /// A mute passes the questions that wait, but no other mute or unmute, since the later of those must win.
-enum class Urgency : std::uint8_t { usual, unmute, mute };
+/// A follow-up is the server's own question about work that it has accepted. It takes none of the clients' room.
+enum class Urgency : std::uint8_t { follow_up, usual, unmute, mute };
 
 class ControllerQueue {
  public:
@@ -59,6 +60,7 @@ class ControllerQueue {
   std::shared_ptr<const control::StoredShow> show_;  ///< the last that was passed on
   std::mutex mutex_;
   std::deque<Errand> waiting_;
+  std::size_t follow_ups_ = 0;  ///< among those that wait
   std::vector<std::function<void(const control::Event&)>> listeners_;
   std::uint64_t asked_ = 0;
   bool subscribed_ = false;

@@ -45,5 +45,15 @@ TEST_F(QuestionsThatWait, LeaveRoomForAMute) {
   EXPECT_TRUE(queue.has_room_for(Urgency::mute));
 }
 
+TEST_F(QuestionsThatWait, LeaveClientsTheirRoomDuringASalvo) {
+  for (int each = 0; each < 10'000; ++each) add("is it saved?", Urgency::follow_up);
+  EXPECT_TRUE(queue.has_room_for(Urgency::usual));
+  add("mute", Urgency::mute);
+  attend(1);
+  EXPECT_THAT(served, ElementsAre("mute"));
+  attend(10'000);
+  EXPECT_TRUE(queue.has_room_for(Urgency::usual));
+}
+
 }  // namespace
 }  // namespace corvane::api

@@ -246,7 +246,8 @@ void Connections::hand_over(const std::vector<Ticket>& due) {
         for (std::size_t i = 0; i < tickets.size(); ++i)
           follow(tickets[i], replies[i],
                  StatusPoller::now() + std::max<Duration>(until(tickets[i]->at), 0s) + kPatience);
-      });
+      },
+      Urgency::follow_up);
 }
 
 /// An armed activation spares a part that the crew has patched since. A disabling notes the rest as it now is.
@@ -297,7 +298,8 @@ void Connections::ask_again(const Ticket& ticket, const Reply& reply, Duration d
                          // The request was lost unsaved, with the lead.
                          const Reply lost{reply.id, Outcome::unavailable};
                          follow(ticket, now.value_or(ticket->scheduled ? lost : reply), deadline);
-                       });
+                       },
+                       Urgency::follow_up);
   });
 }
 

@@ -43,7 +43,8 @@ void Diary::keep(const std::string& memo, const std::optional<std::string>& text
       },
       [=, this](std::uint64_t epoch) {
         if (then) await(memo, epoch, StatusPoller::now() + kPatience, then);
-      });
+      },
+      Urgency::follow_up);
 }
 
 void Diary::await(const std::string& memo, std::uint64_t epoch, Duration deadline,
@@ -56,7 +57,8 @@ void Diary::await(const std::string& memo, std::uint64_t epoch, Duration deadlin
         if (!leadership.leading || leadership.epoch != epoch) return then(false);
         if (saved || StatusPoller::now() >= deadline) return then(saved);
         service_.server->after(kGlance, [=, this] { await(memo, epoch, deadline, then); });
-      });
+      },
+      Urgency::follow_up);
 }
 
 Diary::Contents Diary::read(const control::ControllerApi& desk) {
