@@ -13,6 +13,8 @@ namespace {
 /// whole machine counts as one however long it is.
 constexpr Duration kWait = 50ms;
 constexpr int kWaitsForAHang = 400;
+/// A first turn may include the start of its process, which is given as long as when the plant starts.
+constexpr int kWaitsForAStart = 2400;
 
 /// Rig time may run this far ahead of the wall clock's pace, and makes up no more than this after falling behind.
 constexpr Duration kPaceSlack = 2ms;
@@ -34,7 +36,7 @@ Stepper::Stepper(ProcessPlant& plant, Duration step)
 void Stepper::run_until(TrueTime time) {
   running_.clear();
   std::ranges::copy_if(plant_.nodes(), std::back_inserter(running_), [&](NodeId id) { return plant_.is_running(id); });
-  await_turns(in_turn_ = running_);  // of those that have just been given power
+  await_turns(in_turn_ = running_, kWaitsForAStart);  // of those that have just been given power
   for (; next_step_ < time; next_step_ += step_) {
     paced_from_ += lockstep_.slowing_of(step_);
     std::ranges::copy_if(running_, std::back_inserter(in_turn_),
@@ -43,18 +45,18 @@ void Stepper::run_until(TrueTime time) {
     keep_pace(next_step_);
     lockstep_.set_time(next_step_);
     lockstep_.start_turns(in_turn_);
-    await_turns(in_turn_);
+    await_turns(in_turn_, kWaitsForAHang);
   }
   keep_pace(time);
   lockstep_.set_time(time);
 }
 
-void Stepper::await_turns(std::vector<NodeId>& nodes) {
+void Stepper::await_turns(std::vector<NodeId>& nodes, int waits_for_a_hang) {
   for (int waits = 0; !nodes.empty(); std::erase_if(nodes, [&](NodeId node) { return !lockstep_.is_in_turn(node); })) {
     if (lockstep_.await_turns(nodes, kWait)) continue;
     ++waits;
     for (const NodeId node : nodes) {
-      if (waits > kWaitsForAHang && lockstep_.is_in_turn(node)) plant_.kill_hung(node);
+      if (waits > waits_for_a_hang && lockstep_.is_in_turn(node)) plant_.kill_hung(node);
       plant_.attend(node);
       lockstep_.wake(node);
     }

@@ -20,7 +20,7 @@ class Stepper {
   void run_until(TrueTime time);
 
  private:
-  void await_turns(std::vector<NodeId>& nodes);
+  void await_turns(std::vector<NodeId>& nodes, int waits_for_a_hang);
   void keep_pace(TrueTime time);
 
   ProcessPlant& plant_;
