@@ -41,7 +41,7 @@ A trunk's key is derived from the show's secret and both ends' names. With only 
 | OpenSSL 3.0, ChaCha20-Poly1305 | 1.47 |
 | OpenSSL 3.0, AES-256-GCM | 0.59 |
 
-With ChaCha alone a frame of 1,200 bytes cost 6.3 to 7.7 µs at both ends together, against VXLAN's 8.9. So the ends now choose AES where both have it.
+With ChaCha alone a frame of 1,200 bytes cost 6.3 to 7.7 µs at both ends together, against VXLAN's 8.9. So the ends now choose AES where both have it, and on a less busy day it cost 3.5 to 4.0 against 7.1.
 A quarter of VXLAN's cost is 2.2 µs, and libsodium's AES alone takes 1.6 of those, so that target is out of reach for long frames. The rest is mostly the kernel's two copies.
 Batches of 32 kB would make longer runs for GSO, but one lost datagram would then hold up four times as many frames. That was not tried.
 
@@ -94,6 +94,16 @@ The test signal depends on a stream's place in the show file, so with `--test-si
 
 A trunk's store for repairs was sized by its bandwidth, and zeroed. At 10 Gb/s a hub took 9 s to open eight trunks on a busy host. The store is now two halves that are used in turn, each only for as long as the latency, so it takes memory by the real load.
 
+## Narrow Stenholt on twelve namespaces
+
+Both runs were at 100 ms, on 32 cores that others were loading to between 100 and 450.
+
+| Run | Result |
+|---|---|
+| Switches at ordinary priority, with the large stores | Trunks lost their carriers for want of a core. No grandmaster got its settings in 60 s, so nothing played. Why is not traced: with 19 of the nodes it took 2.3 s. |
+| Switches at real-time priority | 30.6 million packets played, and none was wrong. 20.3 million were missed and reported, of which senders had skipped 5.6. The grandmaster had its settings after 6 s. The hubs sent 429 to 458 Mb/s, against a plan of 436, on 0.35 of a core each. |
+
 ## Testing without netem
 
 The kernel that the tests ran on has no netem. `tests/probe/rough_path.cpp` delays, loses and translates addresses in a process instead, and can run on the fake clock. With repair and the floor taken out, all three tests on namespaces failed.
+The fuzzer made 85,000 runs of the `trunk` target in four minutes, under ASan and UBSan, and found nothing.
