@@ -96,6 +96,7 @@ The checker was no bottleneck: 1.8 s of processor time for 15 s of Stenholt.
 ## What the rehearsal got wrong
 
 - A scenario's `apply-show` gave the racks the file's written 4 ms, since they know of no rehearsal. It showed as scattered late packets after the apply, and looked like a busy host until the fake clock repeated it. `--native` had the same fault, hidden by tests that allow lateness.
+- A device that thawed was taken to say `locked` again, for the microseconds between its lane's first record and its control thread's. Its outputs had lapsed, but its records had no lapse, as the rig's have. Control now writes one, dated when it fell due.
 - A second run on kept disks gave the controller its first keys again, after an event had changed them.
 
 One run with the same addresses ended within 3 s with most processes gone, at a time when the machine may have been refusing to fork. Its files were not kept, and seven more did not repeat it.

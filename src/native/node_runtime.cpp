@@ -178,7 +178,7 @@ Sleep NodeRuntime::how_to_sleep() const {
 }
 
 void NodeRuntime::take_turn() {
-  if (!std::exchange(has_unrun_batch_, false)) clock_.begin_turn();
+  if (!std::exchange(has_unrun_batch_, false)) begin_turn();
   check_links();
   if (options_.probe != nullptr) options_.probe->before_turn(panel_);
   if (options_.accepts_cables != nullptr && options_.accepts_cables->exchange(false)) {
@@ -187,6 +187,7 @@ void NodeRuntime::take_turn() {
   }
   if (services_ != nullptr) services_->attend(*api_);
   wake_ = host_->run();
+  status_recorder_.renew_lock();
   if (options_.program != nullptr) options_.program->set_clock_status(status_recorder_.last_status());
   if (options_.recorder != nullptr) {
     if (!status_recorder_.has_place()) options_.recorder->stand_by();
@@ -196,6 +197,16 @@ void NodeRuntime::take_turn() {
   for (const Leg leg : kLegs) wake_ = std::min(wake_, network_.leg(leg).end_turn(clock_.now()));
   for (const auto& lane : lanes_) lane->mark_progress_if_stopped();
   records_.mark_progress(witness_.now());
+}
+
+// While control is stopped, a device's outputs and its program cease to claim a lock. Its records must say so too.
+void NodeRuntime::begin_turn() {
+  const TrueTime present = machine_now();
+  if (const TrueTime lapse = witness_.now() + recording::kLockLapse; present > lapse && !lanes_.empty()) {
+    clock_.begin_turn(lapse);
+    status_recorder_.lapse_lock();
+  }
+  clock_.begin_turn(present);
 }
 
 void NodeRuntime::check_links() {
@@ -214,7 +225,7 @@ void NodeRuntime::check_links() {
 
 TrueTime NodeRuntime::begin() {
   if (std::exchange(has_unrun_batch_, true)) host_->run();
-  clock_.begin_turn();
+  begin_turn();
   return witness_.now();
 }
 

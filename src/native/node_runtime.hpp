@@ -42,6 +42,7 @@ class NodeRuntime final : private Turn {
   void run_control(const StopCheck& stop);
   Sleep how_to_sleep() const;
   void take_turn();
+  void begin_turn();
   void check_links();
 
   TrueTime begin() override;

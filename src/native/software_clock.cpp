@@ -39,8 +39,7 @@ std::optional<timing::ReferenceReading> SoftwareClock::read_reference() {
   return timing::ReferenceReading{crystal_.read(reading->at), reading->time, reading->error};
 }
 
-void SoftwareClock::begin_turn() {
-  const TrueTime present = machine_now();
+void SoftwareClock::begin_turn(TrueTime present) {
   const LocalTime local = crystal_.read(present);
   for (LocalTime end = clocks_.next_slew_end(now()); end < local; end = clocks_.next_slew_end(end)) {
     witness_.move_to(std::clamp(crystal_.when(end), witness_.now(), present));

@@ -37,7 +37,8 @@ class SoftwareClock final : public platform::Clock {
   std::optional<timing::ReferenceReading> read_reference() override;
   void set_reference(Reference* reference) { reference_ = reference; }
 
-  void begin_turn();
+  /// `present` is by machine_now(), and not before the last turn.
+  void begin_turn(TrueTime present = machine_now());
 
   /// A stamp, which is never later than the turn that hears of it.
   LocalTime stamp(TrueTime at) const { return crystal_.read(std::min(at, witness_.now())); }

@@ -160,6 +160,15 @@ def test_a_device_whose_every_stamp_is_bad_gives_up_its_lock_and_takes_it_again(
     assert set(states) != {"locked"} and states[-1] == "locked"
 
 
+def test_the_lock_of_a_frozen_device_lapses_in_its_records(tmp_path):
+    night = """duration = "10s"
+    event = [{ at = "4s", for = "2.6s", do = "freeze", node = "array" }, { at = "4.01s", do = "power-off", role = "candidate" }]"""
+    run = on_the_fake_clock(tmp_path, SHOW, night)
+    run.assert_holds("status")
+    while_frozen = [each[2:4] for each in records(run, "array", "status") if 4.1 < int(each[0]) / SECOND < 6.5]
+    assert while_frozen == [["unlocked", "no-source"]]
+
+
 def test_an_applied_file_keeps_the_latency_of_the_rehearsal(tmp_path):
     show = SHOW.replace('latency = "100ms"', 'name = "gig"\nlatency = "4ms"\nrehearsal_latency = "100ms"')
     as_file(show.replace('to = "array"', 'to = ["array", "wedge"]'), tmp_path / "edited.toml")
