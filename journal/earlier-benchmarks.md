@@ -173,3 +173,47 @@ minutes 1, 12, 48 and 55, and the consoles and recorders had the most when we lo
 found a ring full. **`election` broke twice**, each time at one device and over a minute after any fault. The other eight promises held.
 
 An earlier hour, narrow and on eight real machines, broke three promises and left 2.3 GiB, before evidence was packed.
+
+## Sound cards and sending, against 0.1.0
+
+These had the older scripts. `bench/sound-cards` then ran both ends on one server, and `bench/sending` had no card and timed its own checking. "Now" is `b69649774443`.
+
+### Sound cards
+
+`bench/sound-cards --seconds 10` ran eight trials at once, on dummy JACK servers at a period of 64 frames.
+**Our delay is as short as JackTrip's usual one, but no trial of ours was unbroken**, and none of the newer build met the script's limit of 5%.
+An xrun breaks our sound, and seldom JackTrip's. [The journal](short-way-to-the-card.md#on-a-machine-of-its-own) has the other trials.
+
+| Port to port | Delay, ms | Tenths of a second broken, of 100 | The server's xruns |
+|---|---|---|---|
+| now | 2.66, 2.66, 2.67 | **20, 50, 87** | 10, 55, 349 |
+| JackTrip, beside it | 2.67, 1.33, 2.67 | 2, 11, 39 | 9, 63, 409 |
+| 0.1.0 | 6.00 each time | 38, 1, 17 | 14, 0, 1 |
+
+| 64 channels | Playing, % of a core | Sending | Broken | Xruns |
+|---|---|---|---|---|
+| now, at 10 ms | **22.5, 24.5, 25.5** | 39.2, 44.5, 44.2 | 11, 40, 85 | 13, 77, 418 |
+| JackTrip beside it, at 6.67 ms on one leg | 24.2, 28.5, 28.8 | 24.9, 27.8, 29.2 | 0, 2, 0 | 5, 80, 421 |
+| 0.1.0, at 10 ms | 77.4, 78.7, 81.0 | 95.3, 100.3, 97.0 | 97, 67, 90 | 1,404, 180, 223 |
+
+### Sending
+
+`bench/sending`, at 4 ms on both legs with keys. Commit `a517ff37a857` alternated three times with 0.1.0, and the host withheld under 0.4 s from each round.
+The first four trials lasted 4 s and count packets at the cable's end. The rest lasted 8 s, and no sample or picture that was checked was wrong.
+
+| Trial | Target | 0.1.0 | `a517ff3` |
+|---|---|---|---|
+| `streams:60`, % of a core | | 78, 77, 78 | 36, 37, 42 |
+| `streams:160`, streams' worth that one core sent | 160 | 82, 80, 76 | **159, 153, 144** |
+| `streams:300`, likewise | | 79, 71, 77 | 168, 174, 140 |
+| `gstreamer:120`, likewise, in the same rounds | half of ours | 66, 11, 73 | 69, 67, 66 |
+| `heard:160`, thousands of packets not played, of 1,280 | 0 | 1,048, 997, 1,010 | **60, 71, 111** |
+| `desk:256`, millions, of 33 | | 28.5, 25.7, 26.0 | 0.7, 2.8, 2.7 |
+| `desk:512`, millions, of 66 | 0 | 65, 64, 64 | **59, 57, 51** |
+| `video:1920x1080`, thousands, of 1,728 | 0 | 1,385, 1,399, 1,363 | **10, 2, 0** |
+| `small`: an idle amplifier with one lane, % of a core | 0.7 | 1.5, 1.6, 1.3 | 0.8, 0.8, 0.7 |
+| playing | 2.5 | 5.7, 5.4, 5.7 | **3.8, 3.6, 3.1** |
+| its proportional memory, MiB | 15 | 47 each time | 13 each time |
+
+**A core sends twice what it did, but only the targets for memory and against GStreamer were met in every round.** The heavy senders' lanes took 81 to 95% of a core,
+and 95% is all that Linux gives a real-time thread. Only first lanes were real-time. [The journal](sending.md) has the roofline.

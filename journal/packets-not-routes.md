@@ -39,3 +39,30 @@ Highway compiles each loop once for each kind of processor, and chooses at run t
 - **Tags.** Each lane is a packet, and packets may differ in length: a lane that has finished reads on in the longest, and its state is kept aside.
   The words are loaded in pairs and interleaved, since gathers are slow on many processors.
 - A receiver cannot know which packets need their bodies hashed, since a later copy does not. So the first that does is hashed with the next seven that its leg has shown it.
+
+## Measured
+
+All on a machine whose load was 100 to 450 on 32 cores, in single runs. The changes of the first row landed together, and were not timed apart.
+
+| Change | Trial | Before | After |
+|---|---|---|---|
+| Groups, rings in runs, vectors, and no unread record | `desk:512`, % of a core, in separate runs | 261, 254 | 139, 132 |
+| JACK's ports are not looked up by name at each check | the profile of that desk | 11% of a core | not timed |
+| A standby skips the frames that the first lane has finished | the profile of a player of 64 channels | | the standby is 3% of both ends' cost |
+| The vector filter, at first | `stereo`, both ends | 23.2 | **25.3** |
+| Its coefficients for all of a pass's outputs at once, with the standby's skip | likewise | 20.0 | 18.9 |
+
+The first vector filter was slower for stereo, since each output's taps were worked out singly and then turned round.
+
+After the first row, a desk's 139% was: the first lane 70, of which the card's rings 21 and tags 3; the card's thread 48, of which the filter 16 and the rings 18; the standby 11; and JACK's checks 11.
+So the rings are the largest part that is ours, at about nine cycles a sample at each end. A ring of frames for the inputs would be the next step: it needs no patch, and a lane would only copy.
+
+The sim's report for the club, with mono routes and delays added, was the same before and after on two seeds of the bad night.
+
+**Runs that went badly.** When the host withheld a quarter of the machine, every build lost most of its sound, and scattered routes took 213% where whole ones took 63.
+A packet that is late is refused for the group, and each route then judges and reports it. In one run with no such excuse, one desk took 20% of a core and both played almost nothing. Its log was not kept, and we did not find the cause.
+
+**Not built.**
+- Sending a card's period as one GSO burst. It would flatter the benchmark, whose veths never cut a burst, and an earlier trial in which the kernel did cut them gained nothing.
+- One reading of the clock for a burst of pictures. It is 4% of the wall's lane, and a packet would then be called in time when it was not.
+- Sharing streams among lanes, which 1,024 channels and 2160p50 need.

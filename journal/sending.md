@@ -46,7 +46,7 @@ By `bench/sending`, with keys.
 
 ## What is left
 
-**Streams.** On [a machine of its own](../docs/benchmarks.md#sending) a core sent 140 to 174 streams' worth, against the packet socket's roofline of about 179.
+**Streams.** On [a machine of its own](earlier-benchmarks.md#sending) a core sent 140 to 174 streams' worth, against the packet socket's roofline of about 179.
 160 with time to spare therefore needs AF_XDP. We expected the calm machine to be a third faster than the busy one, and at the limit it was not.
 
 **Pictures.** The camera's lane took all of its 95%, and two runs of three had gaps. Its profile is the tag's SipHash, 18,000 wake-ups a second, and the interrupts that steer a veth's work to other cores.

@@ -63,7 +63,7 @@ server had 64 xruns in 5 s, and 21 tenths in 50 were broken.
 ## On a machine of its own
 
 The breaks did not go with the load: the dummy servers still had xruns. These are the trials that
-[the benchmarks](../docs/benchmarks.md#sound-cards) leave out. The first four ran in the rounds of `b69649774443`, and the rest in 0.1.0's, when the host was calmer.
+[the benchmarks](earlier-benchmarks.md#sound-cards) leave out. The first four ran in the rounds of `b69649774443`, and the rest in 0.1.0's, when the host was calmer.
 
 | Trial | Delay, ms | Tenths broken, of 100 | Xruns |
 |---|---|---|---|

@@ -23,7 +23,8 @@ A period is only ever noticed late. So a period that is early proves a slip at o
 - After a jump back, the 24 samples that the resampler had read ahead were lost and not reported. They are now part of the outage.
 - A jump no longer makes the drift loop quick again, since a card's rate does not change with an xrun.
 
-`tests/native/card_stalls_test.cpp` has seeded stalls of three kinds of server. All 18 cases failed before: breaks of up to 12,209 frames for stalls of 101 to 155.
+`tests/native/card_stalls_test.cpp` has seeded stalls of three kinds of server. Its first version failed in all 18 cases before the change, with breaks of up to 12,209 frames for stalls of 101 to 155.
+Its bound is the stall, two periods and the filter: a server that catches up takes time to do so, and only the next period shows whether a late one was in its place.
 One run of `bench/sound-cards stalls --seconds 8`, side by side on a busy machine, in its calm part, with the player stalled:
 
 | | Tenths broken, of 80 | Bad ms, in 8 stalls | Delay, p5 to p95, ms |
