@@ -80,6 +80,8 @@ The 11 gaps were at one device, just as it began. Its control thread had taken r
 
 The plan first had a console at half its cost. With 1.6 µs a frame in place of 0.9, and less for each host, the hosts' cores at 10 ms went from 64–81% to 55–67%. The host was calmer in the second run, so only the narrower spread counts.
 
+A controller's store waited as an ordinary thread among 600 booting devices, which on its own box it would not. Its threads now have the lowest nice value and every core. In the next run the tables came within 0.22 s of each other, against 0.34 to 0.67 s before. That is one run, and the controller had changed too.
+
 At 10 ms the laboratory's own code is about 1.5 of 14 cores: the collector 0.4, the test signal 0.3, and no other function over 0.15. It was left alone.
 Loading Highway's library takes 4 ms of each boot, as it measures a timer. That too was left.
 

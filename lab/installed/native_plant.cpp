@@ -57,7 +57,7 @@ Result<> NativePlant::prepare(std::optional<RunClock> clock) {
     header.node = id;
     header.network = is_host(show.nodes[id].role) ? connection_of(id).network : -1;
     const CorePlan::Place& place = parts_.cores.places[id];
-    header.background = CoreSet(parts_.cores.background);
+    header.background = CoreSet(show.nodes[id].role == Role::controller ? parts_.cores.all : parts_.cores.background);
     header.cores = CoreSet(place.cores);
     header.standby = CoreSet(place.standby);
     header.priority = place.priority;

@@ -2,6 +2,7 @@
 
 #include <sched.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 
 #include "installed/core_plan.hpp"
 #include "installed/modelled_hardware.hpp"
@@ -9,6 +10,7 @@
 #include "rig/record_ring.hpp"
 #include "rig/snapshot.hpp"
 #include "rig/stream_names.hpp"
+#include "rig/threads.hpp"
 #include "show/document.hpp"
 #include "show/tree.hpp"
 #include "worlds/recording_api.hpp"
@@ -115,6 +117,10 @@ Result<> run_probed_node(Descriptor inherited, const assembly::Boot& boot, nativ
   if (boot.role == show::Role::controller) {
     office = options.open_services(*boot.file, show::find_box(*boot.file, boot.name).value(), header.store);
     if (!office) return tl::unexpected(office.error());
+    // On a box of its own, its store would not wait behind hundreds of devices that are booting.
+    if (header.priority != os::Priority::ordinary) {
+      for (const int thread : rig::threads_of(getpid())) setpriority(PRIO_PROCESS, thread, PRIO_MIN);
+    }
     options.open_services = [&](const show::Show&, NodeId, assembly::DiskFate) { return std::move(office); };
   }
   Result<> lived = enter_namespace(header, probe.hardware()).and_then([&] {
