@@ -33,7 +33,6 @@ Two runs of one build differed by up to 15%, and now and then by more, so **trus
 | A locked device's control sleeps through PTP, and runs once for a batch | 0.64%, 91 | 0.42%, 49 | the club, side by side. In clock-wars the election took 411 ms before and 420 after |
 | A futex with an absolute time in place of `ppoll()` | the first lane: 1.02, 0.94% | 0.84, 0.83% | 34 amplifiers, side by side |
 | Sweeps for gaps happen in the turns that end rests | 621 wake-ups; 215 at 30 ms | 531; 133 | the same |
-| The switches wake the standby | 270 to 520 wake-ups | 20, by design | **not measured:** the host then withheld 46% of its time. A test on the fake clock shows that it covers a stall |
 
 Rests cost latency. In the club at 10 ms, the median packet was ready after 2.0 ms where it had been 1.25.
 
@@ -55,9 +54,19 @@ A standby that found the first lane on time and went back to sleep still cost 10
 |---|---|---|
 | Look less often | no new part | a stall is found later, which raises the latency that is needed |
 | The first lane puts off the standby's timer in each turn | no wake-ups | the timer is then on the first lane's core, and stops with it. Not built |
-| **The switches watch a time that the first lane writes** | no wake-ups. They run on other cores, and already visit the link | a third socket for each link. It works only on memory ports |
+| The switches watch a time that the first lane writes, and ring the standby when that lane is an eighth of the latency late | few wake-ups. They run on other cores, and already visit the link | the cover then needs a switch's core too. It works only on memory ports |
 
-Either switch is enough, and with both stopped there is no media to cover.
+The last was built, and **lost**. Both builds ran at once, with 108 devices on eight cores each, while the host withheld a varying share of its time.
+
+| Run | An amplifier's standby: timer; watchdog | The whole amplifier | Avoidable gaps | p99.99, ms |
+|---|---|---|---|---|
+| 1 | 269; 32 wake-ups a second | 1.41; 1.24% | 1; 13 | 7.3; 8.1 |
+| 2 | 301; 118 | 1.55; 1.35% | 359; 962 | 11.1; 13.5 |
+| 3 | 278; 39 | 1.36; 1.21% | 0; 1 | 6.2; 6.7 |
+| 4 | 229; 180 | 1.80; 2.10% | 62,674; 104,156 | 30.9; 35.1 |
+
+It saves about a ninth of a device, but it had more gaps and a longer tail in all four. Why was not traced: the wait of an eighth of the latency, a switch's late turn and
+a colder standby may each add to it. It was never run on a quiet host, where it may yet win. The patch is in [experiments](../experiments/standby-watchdog/).
 
 ## What did not work
 

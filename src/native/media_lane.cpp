@@ -16,10 +16,6 @@ constexpr Duration kIdleMarkInterval = 20ms;
 /// How much later than usual a turn may come, on a core that many lanes share.
 constexpr Duration kLateWake = 700us;
 
-/// The switches wake the standby when the first lane is late by this part of the latency.
-constexpr int kAlarmsInALatency = 8;
-constexpr TrueTime kLongAgo{1};
-
 /// Time to wake, and to play what a rest has gathered.
 constexpr Duration kBeforePeriod = 300us;
 
@@ -136,35 +132,14 @@ bool MediaLane::wait() {
   for (const Leg leg : kLegs) {
     if (!resting) until = std::min(until, legs_[leg]->watch(watched_));
   }
-  if (tells_standby_) set_alarms(pacer_.is_leisurely() && watched_.size() == 1 ? std::optional(until) : std::nullopt);
   if (watched_.size() > 1) wait_for(watched_, until - machine_now());
   if (watched_.size() > 1 ? watched_.front().revents != 0 : wake_.sleep_until(until)) wake_.clear();
   return resting;
 }
 
-/// Without `wakes_at`, a packet may bring work at any time, so the standby must look by its own timer.
-void MediaLane::set_alarms(std::optional<TrueTime> wakes_at) {
-  standby_->has_alarms_.set(wakes_at.has_value());
-  const TrueTime at = wakes_at ? *wakes_at + status_recorder_.latency() / kAlarmsInALatency : kLongAgo;
-  for (const Leg leg : kLegs) legs_[leg]->set_alarm(at);
-}
-
-/// While the first lane is on time, a standby on memory ports leaves it to the switches to watch. True if it was woken.
-bool MediaLane::sleep_as_standby() {
-  watched_.assign(1, wake_.to_watch());
-  if (has_alarms_.get() && legs_.red->watch_alarm(watched_) && legs_.blue->watch_alarm(watched_)) {
-    witness_.move_to(machine_now());
-    const bool may_sleep = has_alarms_.get() && !is_first_lane_overdue();
-    if (may_sleep) wait_for(watched_, turn_due_ - now());
-    for (const Leg leg : kLegs) legs_[leg]->end_alarm_watch(watched_);
-    if (may_sleep) return watched_.front().revents != 0;
-  }
-  return wake_.sleep_until(witness_.now() + std::min(due_ - now(), kLongestSleep));
-}
-
 // Most looks find the first lane on time, and leave the engine alone.
 void MediaLane::stand_by() {
-  const bool is_woken = sleep_as_standby();
+  const bool is_woken = wake_.sleep_until(witness_.now() + std::min(due_ - now(), kLongestSleep));
   if (is_woken) wake_.clear();
   witness_.move_to(machine_now());
   if (is_woken || now() >= turn_due_ || is_first_lane_overdue()) {

@@ -76,8 +76,6 @@ class MediaLane final : public platform::MediaThread,
   void stop_own_task();
   LocalTime end_of_rest() const;
   bool wait();
-  void set_alarms(std::optional<TrueTime> wakes_at);
-  bool sleep_as_standby();
   void stand_by();
   bool is_first_lane_overdue();
   [[gnu::noinline]] void take_turn(bool has_rested);
@@ -115,7 +113,6 @@ class MediaLane final : public platform::MediaThread,
   bool is_standby_ = false;
   bool tells_standby_ = false;        ///< of its schedule
   platform::LaneSchedule schedule_;   ///< a standby's copy, which the first lane writes
-  Shared<bool> has_alarms_;           ///< likewise: the first lane has told the switches when it will wake
   Duration look_interval_{};          ///< of a standby, as its engine last asked
   LocalTime turn_due_;                ///< of a standby, even if it is not needed
   std::uint64_t takeovers_told_ = 0;  ///< by control

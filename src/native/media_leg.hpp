@@ -65,13 +65,6 @@ class MediaLeg {
   /// Empty if the leg cannot tell, and so must be collected from in any case.
   virtual std::optional<TrueTime> oldest_left_by_first_lane() { return std::nullopt; }
 
-  /// For the first lane: from `at` on, the switch is to wake a standby that has called watch_alarm().
-  virtual void set_alarm(TrueTime /*at*/) {}
-
-  /// For a standby lane: adds the descriptor to poll. False if this leg has no alarm.
-  virtual bool watch_alarm(std::vector<pollfd>& /*watched*/) { return false; }
-  virtual void end_alarm_watch(std::span<const pollfd> /*polled*/) {}
-
   /// See platform::MediaPlatform.
   virtual void send(const wire::Datagram& datagram, bool is_of_a_burst) = 0;
   virtual void flush() = 0;

@@ -10,11 +10,6 @@ std::optional<wire::Frame> open_frame(Bytes bytes) {
   return wire::is_plain_udp(bytes) ? wire::open_plain_udp(bytes) : wire::parse_frame(bytes);
 }
 
-void silence(ports::Bell& bell, std::span<const pollfd> polled) {
-  bell.disarm();
-  if (is_ready(polled, bell.to_watch())) bell.clear();
-}
-
 }  // namespace
 
 TrueTime MemoryMediaLeg::watch(std::vector<pollfd>& watched) {
@@ -29,7 +24,11 @@ TrueTime MemoryMediaLeg::watch(std::vector<pollfd>& watched) {
 Haul MemoryMediaLeg::collect(std::span<const pollfd> polled, Taker& taker) {
   ports::MemoryLink* link = links_.get().link.get();
   if (link == nullptr) return {};
-  if (std::exchange(has_armed_bell_, false)) silence(link->media_bell(), polled);
+  if (std::exchange(has_armed_bell_, false)) {
+    ports::Bell& bell = link->media_bell();
+    bell.disarm();
+    if (is_ready(polled, bell.to_watch())) bell.clear();
+  }
   return read(link->in().media, taker);
 }
 
@@ -49,23 +48,6 @@ std::optional<TrueTime> MemoryMediaLeg::oldest_left_by_first_lane() {
   reader.let_go();
   reader.skip_committed();
   return reader.next_time();
-}
-
-void MemoryMediaLeg::set_alarm(TrueTime at) {
-  if (ports::MemoryLink* link = links_.get().link.get()) link->set_alarm(at);
-}
-
-// A leg that is not plugged in carries nothing, and so needs no alarm.
-bool MemoryMediaLeg::watch_alarm(std::vector<pollfd>& watched) {
-  if (ports::MemoryLink* link = links_.get().link.get()) {
-    watched.push_back(link->alarm_bell().to_watch());
-    link->alarm_bell().arm();
-  }
-  return true;
-}
-
-void MemoryMediaLeg::end_alarm_watch(std::span<const pollfd> polled) {
-  if (ports::MemoryLink* link = links_.get().link.get()) silence(link->alarm_bell(), polled);
 }
 
 Haul MemoryMediaLeg::read(ports::FrameReader& reader, Taker& taker) {

@@ -34,9 +34,6 @@ class MemoryMediaLeg final : public MediaLeg {
   Haul collect(std::span<const pollfd> polled, Taker& taker) override;
   Haul collect_as_standby(Taker& taker) override;
   std::optional<TrueTime> oldest_left_by_first_lane() override;
-  void set_alarm(TrueTime at) override;
-  bool watch_alarm(std::vector<pollfd>& watched) override;
-  void end_alarm_watch(std::span<const pollfd> polled) override;
   void send(const wire::Datagram& datagram, bool is_of_a_burst) override;
   void flush() override;
 

@@ -17,8 +17,6 @@ struct MemoryLink::Flags {
   alignas(64) std::atomic<std::uint32_t> is_disabled;
   alignas(64) Bell::Flag control_armed;
   alignas(64) Bell::Flag media_armed;
-  Bell::Flag alarm_armed;
-  std::atomic<TrueTime> alarm;
 };
 
 std::size_t MemoryLink::footprint(std::size_t blocks) {
@@ -26,7 +24,7 @@ std::size_t MemoryLink::footprint(std::size_t blocks) {
 }
 
 MemoryLink::MemoryLink(End end, SharedMemory memory, std::size_t blocks, Descriptor control_socket,
-                       Descriptor media_socket, Descriptor alarm_socket)
+                       Descriptor media_socket)
     : own_(end),
       peer_(end == End::jack ? End::plug : End::jack),
       memory_(std::move(memory)),
@@ -34,7 +32,6 @@ MemoryLink::MemoryLink(End end, SharedMemory memory, std::size_t blocks, Descrip
       control_socket_(control_socket.number()),
       control_bell_(std::move(control_socket), flags_of(own_).control_armed, flags_of(peer_).control_armed),
       media_bell_(std::move(media_socket), flags_of(own_).media_armed, flags_of(peer_).media_armed),
-      alarm_bell_(std::move(alarm_socket), flags_of(own_).alarm_armed, flags_of(peer_).alarm_armed),
       out_(rings<FrameWriter>(own_)),
       in_(rings<FrameReader>(peer_)),
       second_media_reader_(ring(peer_, kMediaRing), FrameReader::Place::second) {
@@ -58,13 +55,6 @@ template <class Side>
 MemoryLink::Rings<Side> MemoryLink::rings(End writer) const {
   return {Side(ring(writer, 0)), Side(ring(writer, kMediaRing)), Side(ring(writer, kMediaRing + 1))};
 }
-
-void MemoryLink::set_alarm(TrueTime at) {
-  std::atomic<TrueTime>& alarm = flags_of(own_).alarm;
-  if (alarm.load(std::memory_order_relaxed) != at) alarm.store(at, std::memory_order_relaxed);
-}
-
-TrueTime MemoryLink::peers_alarm() const { return flags_of(peer_).alarm.load(std::memory_order_relaxed); }
 
 bool MemoryLink::has_carrier() const {
   return is_enabled_ && flags_of(peer_).is_disabled.load(std::memory_order_relaxed) == 0;

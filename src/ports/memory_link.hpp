@@ -1,4 +1,4 @@
-// One end of a link between two processes of one machine: rings of frames each way, three bells, and a carrier.
+// One end of a link between two processes of one machine: rings of frames each way, two bells, and a carrier.
 #pragma once
 
 #include <memory>
@@ -27,8 +27,7 @@ class MemoryLink {
   static std::size_t footprint(std::size_t blocks);
 
   /// `memory` has that footprint. The sockets are connected to the other end's.
-  MemoryLink(End end, SharedMemory memory, std::size_t blocks, Descriptor control_socket, Descriptor media_socket,
-             Descriptor alarm_socket);
+  MemoryLink(End end, SharedMemory memory, std::size_t blocks, Descriptor control_socket, Descriptor media_socket);
 
   Rings<FrameWriter>& out() { return out_; }
   Rings<FrameReader>& in() { return in_; }
@@ -38,12 +37,6 @@ class MemoryLink {
 
   Bell& control_bell() { return control_bell_; }
   Bell& media_bell() { return media_bell_; }  ///< for both rings of media
-
-  /// A watchdog for a device's first lane, so that its second need not wake to look. The switch rings this bell while
-  /// the time that the device has set is past. Zero sets none.
-  Bell& alarm_bell() { return alarm_bell_; }
-  void set_alarm(TrueTime at);
-  TrueTime peers_alarm() const;
 
   /// True unless either end has disabled it. A change rings the control bell.
   bool has_carrier() const;
@@ -69,7 +62,6 @@ class MemoryLink {
   int control_socket_;  ///< which the bell owns
   Bell control_bell_;
   Bell media_bell_;
-  Bell alarm_bell_;
   bool is_enabled_ = true;
   Rings<FrameWriter> out_;
   Rings<FrameReader> in_;

@@ -56,8 +56,14 @@ class MemoryPort : public Port {
     if (std::exchange(has_sent_media_, false)) link_->media_bell().ring();
     if (std::exchange(has_sent_control_, false)) link_->control_bell().ring();
     if (std::exchange(has_sent_timing_, false)) link_->control_bell().ring(Bell::News::timing);
-    const TrueTime news_due = take_news(now);
-    return link_ ? std::min(news_due, watch_alarm(now)) : news_due;
+    if (!has_news_) return TrueTime::never();
+    // However often the peer rings or plugs in, it gets this much of the switch's time and no more.
+    if (now < news_due_) return news_due_;
+    has_news_ = false;
+    news_due_ = now + kBetweenBells;
+    if (link_) hear_bells();
+    attend(now);
+    return has_news_ ? news_due_ : TrueTime::never();
   }
 
   TrueTime prepare_to_sleep() final {
@@ -116,25 +122,6 @@ class MemoryPort : public Port {
 
  private:
   static constexpr Duration kBetweenBells = 1ms;
-
-  TrueTime take_news(TrueTime now) {
-    if (!has_news_) return TrueTime::never();
-    // However often the peer rings or plugs in, it gets this much of the switch's time and no more.
-    if (now < news_due_) return news_due_;
-    has_news_ = false;
-    news_due_ = now + kBetweenBells;
-    if (link_) hear_bells();
-    attend(now);
-    return has_news_ ? news_due_ : TrueTime::never();
-  }
-
-  /// The time is the peer's word, so it brings no turn sooner than a bell could.
-  TrueTime watch_alarm(TrueTime now) {
-    const TrueTime alarm = link_->peers_alarm();
-    if (alarm > now) return std::max(alarm, now + kBetweenBells);
-    if (alarm != TrueTime{}) link_->alarm_bell().ring();
-    return TrueTime::never();
-  }
 
   std::array<FrameReader*, 3> readers() const {
     return {&link_->in().control, &link_->in().media, &link_->in().standby_media};

@@ -71,7 +71,7 @@ def test_a_jack_of_the_other_colour_is_refused(tmp_path, red, blue):
 
 
 @at_paces("deadlines")
-def test_no_sample_is_lost_at_10_ms_while_each_lane_stalls_in_turn_and_only_blue_can_wake_the_standby(machine):
+def test_no_sample_is_lost_at_10_ms_while_each_lane_stalls_in_turn(machine):
     folder, pace = machine.folder, machine.pace
     machine.show.write_text(SHOW.replace("100ms", "10ms").replace('to = "box"', 'to = "amp"'))
     machine.start_switch("blue")

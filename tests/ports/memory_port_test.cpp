@@ -143,22 +143,6 @@ TEST_F(MemoryPorts, TimingRingsOnlyAPlugThatHasAskedForIt) {
   EXPECT_TRUE(rings(Bell::News::other, frame_to({kHost, wire::kControlPort})));
 }
 
-TEST_F(MemoryPorts, AnAlarmRingsOnceItsTimeIsPastAndCannotHurryTheSwitch) {
-  Plug plug(path);
-  ASSERT_TRUE(plug_in(plug));
-  MemoryLink& link = *plug.link();
-  turn(*port);
-  link.alarm_bell().arm();
-  EXPECT_EQ(port->flush(now), TrueTime::never());
-  link.set_alarm(now + 1ns);
-  EXPECT_EQ(port->flush(now), now + 1ms);
-  link.set_alarm(now + 3ms);
-  EXPECT_EQ(port->flush(now), now + 3ms);
-  EXPECT_FALSE(is_ringing(link.alarm_bell()));
-  EXPECT_EQ(port->flush(now + 3ms), TrueTime::never());
-  EXPECT_TRUE(is_ringing(link.alarm_bell()));
-}
-
 TEST_F(MemoryPorts, APlugThatNeverReadsItsBellCannotBlockTheSwitch) {
   Plug plug(path);
   ASSERT_TRUE(plug_in(plug));
