@@ -28,6 +28,7 @@ The first still cannot follow a backup source that an apply left beside a route 
 | What the installed rehearsal added to the checker | Figures only. One rule now applies to that world too |
 | Eight seeds left `seeds.txt` | Each passes when replayed. Nobody knows why 582000289 does |
 | `test_rack_program.py` allows `fabric` | The switch is in the product now. The test now also forbids `installed` |
+| What changed up to `d8e576d4`, while this review ran | By reading. A lane may now call `futex`, but only from `wake_event` |
 | The deploy tests, the pacer's, `turn_probe.py` and a card that loses less than a period | By reading: each asks as much as before, or more |
 
 ## The three `Words` tests

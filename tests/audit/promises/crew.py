@@ -255,7 +255,7 @@ class Crew:
         rng = self.night.rng("keys")
         while self.night.changes_keys and self.night.working(25):
             self.night.sleep(rng.uniform(8, 22))
-            self.night.change_keys()
+            corvane("key", "change", self.night.key, check=True)
             self.record["key_changes"].append(time.monotonic())
 
     def probe(self):

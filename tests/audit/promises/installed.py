@@ -1,6 +1,4 @@
 """The same clients and faults against `corvane up --installed`: the racks' own code on our switches, with keys, on the wall clock."""
-import shutil
-
 from .day import DayCrew, DayShows
 from .native import LATENCY_MS
 from .night import Night
@@ -8,12 +6,6 @@ from .night import Night
 
 class InstalledNight(Night):
     world, latencies = "--installed", [LATENCY_MS, LATENCY_MS, LATENCY_MS + 3]
-
-    def change_keys(self):
-        """Each installed controller has its own copy of the key file."""
-        super().change_keys()
-        for name in self.shows.controllers:
-            shutil.copy(self.key, self.folder / "new.key").replace(self.folder / f"disks/{name}.key")
 
     def file_for(self, node, file):
         """An installed device refuses to start on a file that has lost the name on its box."""

@@ -65,9 +65,6 @@ class Night:
         done = corvane(*words, "--json", "--plant", self.plant)
         return json.loads(done.stdout) if done.stdout.strip() else {"error": done.stderr.strip()}
 
-    def change_keys(self):
-        corvane("key", "change", self.key, check=True)
-
     def file_for(self, node, file):
         return file
 
