@@ -86,7 +86,8 @@ class RouteOutlet final : public control::Outlet {
   /// Nothing is sent to a peer whose address is not known yet.
   void send_marked(Leg leg, Uid to, Bytes datagram, std::uint8_t dscp) {
     auto address = control::ControlTransport::is_multicast(to) ? control::kBeaconGroup : peers_.find(to, leg);
-    if (answering && answering->peer == to && answering->leg == leg) address = answering->address;
+    // A node's box has a name of its own, whose address is not known until it has reported under that.
+    if (answering && answering->leg == leg && (answering->peer == to || !address)) address = answering->address;
     if (!address) return;
     const wire::Endpoint peer{*address, control::kUdpPort};
     network_.send(leg, {{.port = peer.port}, peer, dscp, datagram}, platform::kNoStamp);
