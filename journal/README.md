@@ -37,7 +37,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [sending](sending.md) | Batches through a packet socket, and GSO for large pictures. Why not AF_XDP, and why a small device stays dear. |
 | [media-engine](media-engine.md) | Control compiles each patch into small steps, and the engine chooses its stamp. |
 | [two-lanes](two-lanes.md) | The second lane keeps no history, and claims a block only after writing it. |
-| [cheap-nodes](cheap-nodes.md) | A leg is an interface under the runtime. A node costs what its wake-ups cost, so lanes rest, and the switches watch for the standby. |
+| [cheap-nodes](cheap-nodes.md) | A leg is an interface under the runtime. A node costs what its wake-ups cost, so lanes rest. A watchdog for the standby lost. |
 | [backup-source](backup-source.md) | Both sources go to the converter as they come, and the selected one overwrites the other. |
 | [small-gig](small-gig.md) | A device leads with its own clock, and a controller shares its process and its port. |
 | [multicast](multicast.md) | A stream stops only when a fresh challenge is answered "no". |
@@ -198,14 +198,14 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [saved-fixes](saved-fixes.md) | Taking the fixes out of work that failed CI |
 | [costs-of-the-fixes](costs-of-the-fixes.md) | What the fixes after `f7a7247f` cost |
 | [exemptions](exemptions.md) | Everything that the checker excuses has a name and a count |
-| [test-review-4](test-review-4.md), [5](test-review-5.md), [6](test-review-6.md), [7](test-review-7.md), [8](test-review-8.md), [9](test-review-9.md), [10](test-review-10.md), [11](test-review-11.md), [12](test-review-12.md) | More reviews of changed tests |
+| [test-review-4](test-review-4.md), [5](test-review-5.md), [6](test-review-6.md), [7](test-review-7.md), [8](test-review-8.md), [9](test-review-9.md), [10](test-review-10.md), [11](test-review-11.md), [12](test-review-12.md), [13](test-review-13.md) | More reviews of changed tests |
 | [narrowing-the-checker](narrowing-the-checker.md) | Allowances that were too wide, and whose fault the last rare nights were |
 | [security-limits-tried](security-limits-tried.md) | The stated limits of security, run against the promises |
 | [mixed-nights](mixed-nights.md), [traced](mixed-nights-traced.md) | Random nights with all features combined, and the cause of each failure |
 | [no-copy-survives](no-copy-survives.md), [receiver-limits](receiver-limits.md) | What a controller and a receiver cannot know. The seventh review says which arguments hold |
 | [changed outcomes](changed-outcomes-traced.md), [wrong sound](wrong-sound-nights.md), [clocks](clock-nights.md), [pending](pending-nights.md) | The causes of the other failing nights, and the fixes that were tried |
 | [untested-issues](untested-issues.md) | What became of the known issues that had no test |
-| [promise-check-9](promise-check-9.md), [10](promise-check-10.md), [11](promise-check-11.md), [12](promise-check-12.md) | Promise checks 9 to 12 |
+| [promise-check-9](promise-check-9.md), [10](promise-check-10.md), [11](promise-check-11.md), [12](promise-check-12.md), [13](promise-check-13.md) | Promise checks 9 to 12 |
 | [promise-check-8](promise-check-8.md) | Promise check 8 |
 | [second-fixes-checked](second-fixes-checked.md) | The reviewers' own fixes, checked |
 | [stalled-starts](stalled-starts.md) | Two tests failed while new processes could not start |
