@@ -43,7 +43,9 @@ Each of the first three grew with lateness, and so made a late start later.
 |---|---|
 | the store, the beacons, the twins and the gaps, with devices passing over pages that do not name them | One start in four was on time |
 | the keepers, the leader's delay, and the first three shares | Five of ten, and then two of nine. The others were up to 185 ms late |
-| all of it | See [the benchmarks](../docs/benchmarks.md). On the loaded machine one start held, with the last table 430 ms after founding |
+| all of it, in `f5a1b87a` | **Ten of ten.** All played 1.48 to 1.86 s after the last process started. At 15 ms three of four held, and at 10 ms two of four |
+
+The aim of 1 s is missed. On the loaded machine the last table came 430 ms after founding, so the margin is small.
 
 ## Sessions before founding
 
@@ -70,7 +72,19 @@ These come from [the set-aside work](../experiments/rates-discovery-and-speed/th
 An edit also no longer visits every mirror to find the unheard ones, nor every box to find spares, nor starts a review of the show. Those were found by reading, and not measured.
 
 A client waits for each answer, and an edit takes about 8 ms with nothing else to do. So 50 clients could make 6,000 a second.
-The set-aside work spent 400 µs of the controller's thread on each, which allows 2,500. `bench/throughput` could not run at full size on the loaded machine.
+The set-aside work spent 400 µs of the controller's thread on each, which allows 2,500.
+
+**The goal was 1,500 a second with no gap, and a p99 of 100 ms at 200 a second. Both are missed by far.** One run of `bench/throughput` each, at 15 ms, with no wrong answer:
+
+| | Paced at 200 a second | Flat out | Packets of gaps |
+|---|---|---|---|
+| Stenholt, on the quiet machine | 178 a second, p50 383 ms, p99 1,629 | 92 a second, p99 2,994 ms | 329,053 and 448,367 |
+| The club with 16 clients, at a load of 110 | 190 a second, p50 52 ms, p99 174 | 412 a second, p99 72 ms | 2 and 0 |
+
+No profile of that run was taken, so its cause is only inferred. Most gaps were at the three widest receivers, of 448 outputs, and a gap is no fault of the controller's thread.
+Each edit has such a device work out and patch all its routes again, and send a status that lists them all. At 15 ms the hosts have about four cores to spare, and control gives way to the lanes.
+The clients also add up to 400 routes, which the placing of nodes on cores does not expect. A client that waits for a wide device sends nothing else, so a few slow devices can set the rate for all.
+Next, profile those devices and the controller during that run, and make an edit's work follow the outputs that it changes.
 
 ## Wrong guesses, and what is left
 
