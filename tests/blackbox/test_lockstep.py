@@ -74,6 +74,17 @@ def test_the_report_says_lockstep_and_gives_no_speed_figure(tmp_path):
     assert "says nothing about speed" in run.stdout and "says nothing about speed" in (run.out / "report.html").read_text()
 
 
+def test_a_process_that_is_slow_to_start_again_has_not_hung(tmp_path):
+    """The launcher tries the program once before the run."""
+    text = f'#!/bin/sh\nmkdir "{tmp_path}/tried" 2>/dev/null || sleep 30\nexec "{CORVANE}" "$@"\n'
+    program = as_file(text, tmp_path / "slow-build")
+    program.chmod(0o755)
+    night = 'duration = "8s"\nevent = [{ at = "3s", for = "100ms", do = "power-off", node = "bar-amp" }]'
+    run = rehearse(tmp_path, CLUB, night, "--lockstep", "--upgrade-to", program)
+    run.assert_holds("play")
+    assert run.report["wall_s"] > 30
+
+
 def test_a_node_that_hangs_is_named_and_fails_the_run_and_the_rest_play_on(tmp_path):
     with rehearsal(tmp_path, 'duration = "8s"') as plant:
         eventually(plant.is_playing)
