@@ -75,7 +75,7 @@ def test_an_apply_that_leaves_a_patch_which_its_store_had_lost_may_not_be_acknow
     answer = forged.find("control", "reply")[-1]
     assert answer[4] == "superseded"
     answer[4] = "acknowledged"
-    assert_caught(forged, UNASKED)
+    assert_caught(forged, "request 1 was acknowledged, but output 1 still had an earlier route")
 
 
 @pytest.mark.parametrize("first", ["4ms", "6ms"], ids=["before the show's changes", "as the show's changes"])
