@@ -89,6 +89,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 |---|---|
 | [native-world](native-world.md) | On real interfaces a node uses kernel sockets, and never steers a clock of the machine. |
 | [native-receiver](native-receiver.md) | Media comes in through packet rings. The races against GStreamer and ptp4l. |
+| [memory-ports](memory-ports.md) | A ring is a chain of blocks that overwrites its oldest, so the switch trusts no node and waits for none. |
 | [switch-process](switch-process.md) | The sim's switch as a process of the product, behind two seams. What a flooding host may cost the others. |
 | [native-at-size](native-at-size.md) | 600 installed devices on one machine: unicast delay requests, and rounds of serving. They play a quiet night, and not a changeover. |
 | [library](library.md) | libcorvane, takes and playback all go by show time, and never run on a lane. |

@@ -56,3 +56,35 @@ six latencies from 2 to 20 ms, drifts of 20 to 200 ppm, packets of 0.25, 1 and 4
 | 2, at 2 ms and 200 ppm | The gap came first, within 2.6 s of the drift's start |
 
 A trend takes 3.5 s to show, as it did before the change, so the last row is no regression. The manual now states it.
+
+## The last changes
+
+Model-labelled, by a second reader who wrote none of them, and by reading alone: no fault was planted. **One excuse is too wide, and is a known issue.** No failing test was eased so that it passes a wrong answer.
+
+| Change | Verdict |
+|---|---|
+| Frames that a switch drops for want of carrier are a fault's harm | **Too wide.** In the sim only an event takes a carrier away. On a memory port the node does, and a switch keeps its memberships for 60 s, so a node that unplugs itself is excused. A first start is not, since nothing has been joined. The cure is to count such a drop only during an event on that link or its ends, and the start that follows. Not built |
+| A stopped control thread records a lapse at 440 ms | As strict. The product really lapses: the lanes mark their blocks from `unlocked_from`, and a program's `lock_state` goes by the same limit, with no help from control. `align` reads the lanes' own marks. A grandmaster gets no such record |
+| `host_stall_ms` is sampled every 1 to 4 ms | No verdict reads it. It can be short by that much, as the manual says |
+| A restarted process has 120 s for its first turn in lockstep, not 20 | As strict. That is the limit of a first start, a hang is still killed, and later turns keep 20 s. Rig time stands still meanwhile |
+| A card's out-of-step mark outlasts its jump | The test waits 400 ms longer for the mark to clear, which follows a change of the product towards caution. A new test asks for two samples whenever it is clear |
+| The stall test allows the stall, two periods and the filter | A new test, widened after it failed, so the bound describes the product and is less than the test's name says. It still asks for one jump and the same delay, and the old code's 12,209 frames are far beyond it |
+| The foreign standby test's lag is 1.2 ms, not 2 | Only for packets of 35 samples, which complete ours up to 0.7 ms later. Packets of 48 and 12 keep 2 ms. The disabled test that it replaces had 48, and one seed where there are now 120 |
+| A gap test counts 31, not 32 | Right: the fault lasts 31 ms of 1 ms packets, as its neighbour's 20 ms give 20. It is still an equality |
+| `turn_probe.py` takes `WakeEvent`'s futex as a wait | As strict. It is allowed only from that file, and stands where `ppoll` did. The list of what may allocate became narrower. No limit in `test_turn_work.py` moved |
+| The pacer's tests | Every old expectation stands |
+| The deploy tests run on trunks | As strict there. Of the restarts, only the two that concern overlays still run on them, and `test_strangers.py` does not. That a stream crosses only where it is wanted is asserted on overlays alone |
+| `power_off` kills the switches too | Harsher. One test starts red's hub again, since the bridges that it replaces used to stay up |
+| `..._has_lost_the_was` renames only `name` | The same test: the wider replacement would now rename its jacks too |
+| `test_strangers.py` plugs the false controller into a dead rack's jacks | As strict. The switch gives it that rack's address, so only the keys stop it |
+| The Stenholt placement declares 10G | The same assertions. Full width does not fit the default, which is now refused, and has an upgrade step |
+| A planted `acknowledged` for an apply that left a lost patch expects other words | As strict. The same forgery must still be caught, and the complaint now names the output |
+
+The lapse has two gaps. Its new test reads only the records, and the engine's test sets `unlocked_from` by hand, so no test follows a stopped control thread to the marks.
+And a controller shows the last report for 1.6 s, which is now a stated limit.
+
+**Two wrong answers of overloaded runs stay open.** Both came at `0a91343d`, at full size, with control threads starved for up to 18 s.
+
+- Two devices were 1.87 µs apart, and both said locked. The missing lapse would explain it, but that run was not judged again.
+- A console's clock moved 402.70 µs within a millisecond. No commit or page explains it, and the lapse cannot clear it, since that writes only a status.
+  `RecordMerger` dates a starved thread's records late once another's pile up, and a reading that is dated late looks like a step. That is only a guess.
