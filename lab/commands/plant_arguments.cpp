@@ -65,7 +65,7 @@ Result<control::Keyring> keys_kept_in(const std::filesystem::path& disks) {
   std::error_code shown_below;
   if (std::filesystem::exists(file, shown_below)) return os::read_key_file(file);
   std::filesystem::create_directories(disks, shown_below);
-  const control::Keyring keys = deploy::new_show_keys();
+  control::Keyring keys = deploy::new_show_keys();
   return os::write_key_file(file, keys).map([&] { return keys; });
 }
 
