@@ -16,7 +16,6 @@ constexpr std::uintmax_t kLongestJournal = 4 << 20;
 
 /// The lock keeps a second controller out. Checkpoints are made between commits, where no reply waits for them.
 constexpr char kSetUp[] = R"(
-  PRAGMA locking_mode = EXCLUSIVE;
   PRAGMA journal_mode = WAL;
   PRAGMA wal_autocheckpoint = 0;
   BEGIN IMMEDIATE;
@@ -44,7 +43,9 @@ class Database {
     if (code != SQLITE_OK) return code;
     // A corrupt file must be left as it was found.
     sqlite3_db_config(handle, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
-    code = run(is_new_ ? kUnsynced : kSynced);
+    // Before anything reads the file, or SQLite makes an index beside it, for which a full disk has no room.
+    code = run("PRAGMA locking_mode = EXCLUSIVE");
+    if (code == SQLITE_OK) code = run(is_new_ ? kUnsynced : kSynced);
     return code == SQLITE_OK ? run(kSetUp) : code;
   }
 
