@@ -73,12 +73,14 @@ Three `late` nights left the list. [A fix of the checker](narrowing-the-checker.
 The five nights from 741000001 to 744000249 came from about 550 fresh `--mixed --two-stores` nights, on builds from before their fixes. After the last fix, 400 from 745000000 had no wrong answer.
 The `late` ones were not traced. 743000059 lost six packets. In 744000292, 745000196, 745000239 and 745000285 a request was still pending at the end.
 
-## Two nights that stay open
+## Nights that stay open
 
 | Night | Whose | Cause |
 |---|---|---|
 | 750001222 | Evidence | An output changed channel, and then stream, 60 ms apart, at a latency of 200 ms. The condenser tells notices apart only by output and stream, so the second stop lapsed those of the first route. The power went 29 ms later, before they had been settled. A notice would have to name its route |
 | 990100013 | Probably the product | A store that had not led since the night's first seconds sent its queued edits to a rack with an empty disk. The other store had ended them, and had then been lost. One of their routes played and was saved in a scene. We did not trace why the checker's excuse for two lost copies did not apply. Its timing has moved, so it passes, and its cause is not mended |
+
+750002192, 750002467, 750002714 and 751000249 are `wrong` too, and are not traced. They, 750000187 and 750001222 came from 3,000 `--mixed` nights and 300 with `--two-stores`, on three builds. 3,000 plain nights had no wrong answer.
 
 Ten `late` nights left the list when a leader's timing changed: 103120270, 320001986, 320002102, 640001265, 640002620, 640004271, 640004320, 640006273, 640007040 and 710000414. We did not trace why they pass, so their causes may remain.
 
