@@ -93,6 +93,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [switch-process](switch-process.md) | The sim's switch as a process of the product, behind two seams. What a flooding host may cost the others. |
 | [native-at-size](native-at-size.md) | 600 installed devices on one machine: unicast delay requests, and rounds of serving. They play a quiet night, and not a changeover. |
 | [library](library.md) | libcorvane, takes and playback all go by show time, and never run on a lane. |
+| [installed-festival](installed-festival.md) | Every quiet run of the 600 installed nodes, from a collapse at 100 ms to two bad nights of three at 30 ms. |
 | [installed-rehearsal](installed-rehearsal.md) | The installed nodes on our switch, with the rig's stand-ins. Booting 600 racks on one machine was the first bottleneck. |
 | [native-rehearsal](native-rehearsal.md) | Frames stay in the kernel until a fault diverts them to the rig's own fault code. It found joins that were never repeated. |
 | [packet-tags](packet-tags.md) | SipHash in a pair of CSRCs, which others step over, in every packet of a plant with keys. |

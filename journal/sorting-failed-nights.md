@@ -105,3 +105,18 @@ A narrower excuse needs the moment at which that sample was chosen, which the ev
 With the wait, an ordinary failover keeps its sample and is only reported 5 ms later. If the route is ended within those 5 ms, the backup has played a few packets that the first source had brought (night 580002796). At a latency under 10 ms there is no time to wait, and nothing changes.
 
 A wrong guess: the receiver's bench reported a gap for packets that the backup had covered, and we took that for a bug. The bench has no output stage, which is what claims a packet as played.
+
+## The fresh sweep after these fixes
+
+Each night ran once, on one of three builds from `5b38ae4c` to `381c59cc`. The sweep was stopped short of its 10,500 nights.
+
+| Nights | First seed | Ran | Wrong | Late |
+|---|---|---|---|---|
+| `--mixed` | 750000000 | 3,500 | 6 | 17 |
+| plain | 752000000 | 3,500 | 0 | 1 |
+| `--mixed --two-stores` | 751000000 | 300 | 1 | 3 |
+
+750000187 is mended, 750003029 is a known issue, and the other five wrong ones are in the list of seeds. Five of the seven came from the last build, which has the faster cold start.
+On `004b0250`, 2,000 other mixed nights had no wrong one, so that work may have brought some of them.
+
+The late ones: 750000058, 750000245, 750000514, 750000593, 750000647, 750001062, 750001244, 750001443, 750002182, 750002699, 750002797, 750002824, 750002922, 750003009, 750003044, 750003327, 750003407, 751000033, 751000141, 751000250, 752000460.

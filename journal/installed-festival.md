@@ -1,0 +1,39 @@
+# The installed festival, run by run
+
+These are the runs of all of Stenholt on the installed nodes that had a 32-core AMD EPYC virtual machine to themselves, with
+`bench/festival --installed` and fresh seeds. Several changes lie between the builds, so no row is the gain of one change.
+[cheap-nodes](cheap-nodes.md), [switch-process](switch-process.md) and [cold-start](cold-start.md) have the changes, and
+[installed-rehearsal](installed-rehearsal.md) has seven more runs, which compared plans for the cores.
+
+| Build | Night | Result | Cores: nodes + switches |
+|---|---|---|---|
+| `eb41a53e`, the first that ran | quiet, 100 ms, three times | **Collapse.** A tenth of the packets played. Two runs broke `time` | 23 + 6.4 |
+| `0a91343d`: lanes rest by timers, and rings copy by words | bad-night, 30 ms | The start took 29.9 s. No gap after it | 20.8 + 4.3 |
+| | changeover, 30 ms | The start took 18 s. Gaps at each scene. `election`, `status` and `keep` broke | 20.6 + 4.6 |
+| | quiet: 30, 15 and 10 ms | None started. `time` broke at 15 ms, and `slew` at 10 | all |
+| `415473d4`, with the controller's first changes | bad-night, 30 ms | Routes began late. Late packets as red's core returned | 11.9 + 3.7 |
+| | changeover, 30 ms | Late packets at scenes. `ack` broke | 13.2 + 4.3 |
+| | eight starts, 30 ms | Five held | |
+| | quiet: 20 ms, and 15 ms twice | Routes began late. In two no packet was late, and in the one under `perf` the latest needed 16.3 ms | 16.5 + 3.9; 18 + 4.2 |
+| | quiet, 10 ms | Gaps throughout, and starved control threads | 21.4 + 5.0 |
+| `88ded3c4`: a new plan for the cores | bad-night, 15 ms | 3.9 million gaps. `election` and `status` broke. The host withheld 184 s | 21.1 + 4.7 |
+| | changeover, 30 ms | Routes began late, and nothing else broke | 11.5 + 3.9 |
+| | seven starts, 30 ms | Two held | |
+| | quiet, 10 ms | No late packet after 3.1 s | 20.2 + 4.5 |
+| `f5a1b87a`: sessions before founding | ten starts, 30 ms | **All held.** All played 1.5 to 1.9 s after the last process started | |
+| | four starts at 15 ms; at 10 ms | Three held; two held | |
+| `381c59cc` | bad-night, 30 ms | [Two of three held](../docs/benchmarks.md#the-installed-festival) | 11 + 3.6 |
+
+The club held one bad night at 6 ms, at `0a91343d`.
+
+## What we got wrong
+
+- **The ring copied byte by byte.** `std::ranges::copy` did not become a `memmove`, and took 43% of a switch. Its tests could not show that, and the first profile did.
+- **We expected the frames to be the limit, and it was the wake-ups.** On this host they were 17% of all time, and 6% once lanes rested and were pinned.
+- **A slow start fed itself.** Devices that had no table yet asked the keepers, and all 600 decoded each answer.
+- **A core that real-time threads fill stops for 45 to 50 ms,** when the kernel serves the ordinary threads that wait there. So an overload of one core is a gap even at 30 ms.
+
+## The bad night that broke
+
+Its late packets fell at 46.5, 48.5 to 48.8 and 49.6 s, while blue's media was cut, so that red alone carried the show. The host was calm.
+193,776 frames went round a queue, against 3,197 and 9,275 in the runs that held. So a red switch was probably held up, or short of time. That is not shown, and the run's files were not kept.
