@@ -136,7 +136,8 @@ def test_a_controller_on_an_old_store_writes_no_file_until_it_has_caught_up(tmp_
 
 
 def test_a_backup_waits_for_most_keepers_though_every_receiver_is_heard(tmp_path):
-    show = as_file(show_file(tmp_path).read_text().replace('"gm"', '"gm-{1..3}"'), tmp_path / "three.toml")
+    # By default two devices would be keepers too, and with gm-1 they would be most of the five.
+    show = as_file(show_file(tmp_path).read_text().replace('"gm"', '"gm-{1..3}", keeper = true'), tmp_path / "three.toml")
     with running("up", show, "--disks", tmp_path / "disks") as plant:
         api = apis_of(plant)["control"]
         eventually(api.is_settled)
