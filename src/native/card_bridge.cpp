@@ -43,8 +43,8 @@ void CardBridge::add_output() { outputs_.add(kOutputRingBits, to_card_.new_histo
 void CardBridge::change_card(double card_rate, std::size_t period) {
   card_rate_ = card_rate;
   period_ = period;
-  from_card_ = Resampler(card_rate, media::kSampleRate);
-  to_card_ = Resampler(media::kSampleRate, card_rate);
+  from_card_ = media::Resampler(card_rate, media::kSampleRate);
+  to_card_ = media::Resampler(media::kSampleRate, card_rate);
   for (std::size_t input = 0; input < inputs(); ++input) inputs_.own(input).history = from_card_.new_history();
   for (std::size_t output = 0; output < outputs(); ++output) outputs_.own(output).history = to_card_.new_history();
   pace_.reset(expects_word_clock_);
@@ -142,16 +142,16 @@ void CardBridge::record(std::span<const float* const> in, std::size_t frames) {
   for (std::size_t channel = 0; channel < in.size(); ++channel) inputs_.join(channel, starts_);
   const double step = (static_cast<double>(frames) - from_card_.position()) /
                       (static_cast<double>(pace_.position() - recorded_until_) + pace_.fraction());
-  std::array<float, Resampler::kMostOut> samples{};
-  std::array<std::uint32_t, Resampler::kMostOut> levels{};
+  std::array<float, media::Resampler::kMostOut> samples{};
+  std::array<std::uint32_t, media::Resampler::kMostOut> levels{};
   for (std::size_t done = 0; done < frames;) {
-    const Resampler::Pass pass = from_card_.plan(step, frames - done, Resampler::kMostOut);
+    const media::Resampler::Pass pass = from_card_.plan(step, frames - done, media::Resampler::kMostOut);
     for (std::size_t channel = 0; channel < in.size(); ++channel) {
       if (const std::size_t later = channel + kChannelsAhead; later < in.size())
         inputs_.ring(later).prefetch_to_write(recorded_until_ - inputs_.delay_in_use(later),
                                               std::int64_t(pass.written) + 16);
       from_card_.run(inputs_.own(channel).history, in[channel] + done, samples.data());
-      to_levels(samples.data(), levels.data(), pass.written);
+      media::to_levels(samples.data(), levels.data(), pass.written);
       deliver(channel, recorded_until_ - inputs_.delay_in_use(channel), std::span(levels).first(pass.written));
     }
     recorded_until_.n += static_cast<std::int64_t>(pass.written);
@@ -180,10 +180,10 @@ void CardBridge::play(std::span<float* const> out, std::size_t frames) {
   const double step =
       (static_cast<double>(pace_.position().n - taken_until_) + pace_.fraction() - to_card_.position()) /
       static_cast<double>(frames);
-  std::array<std::int32_t, Resampler::kMostIn> levels{};
-  std::array<float, Resampler::kMostIn> samples{};
+  std::array<std::int32_t, media::Resampler::kMostIn> levels{};
+  std::array<float, media::Resampler::kMostIn> samples{};
   for (std::size_t done = 0; done < frames;) {
-    const Resampler::Pass pass = to_card_.plan(step, Resampler::kMostIn, frames - done);
+    const media::Resampler::Pass pass = to_card_.plan(step, media::Resampler::kMostIn, frames - done);
     // The horizon moves before the rings are read: see publish_outputs().
     const std::int64_t first = taken_until_.fetch_add(static_cast<std::int64_t>(pass.read));
     for (std::size_t channel = 0; channel < out.size(); ++channel) {
@@ -194,7 +194,7 @@ void CardBridge::play(std::span<float* const> out, std::size_t frames) {
       const std::int64_t from = first + output_delay(channel);
       const std::int64_t next = from + std::ssize(taken);
       outputs_.ring(channel).take({from}, std::span(levels).first(pass.read));
-      to_samples(levels.data(), samples.data(), pass.read);
+      media::to_samples(levels.data(), samples.data(), pass.read);
       levels_.update(channel, output.level);
       output.level.stage.process(taken);
       // After the stage, which adds any tone.

@@ -140,8 +140,8 @@ class CardBridge {
   void choose_filters();
 
   std::atomic<double> card_rate_;
-  Resampler from_card_;
-  Resampler to_card_;
+  media::Resampler from_card_;
+  media::Resampler to_card_;
   std::atomic<Duration> lookahead_;  ///< of either
   CardChannels inputs_;
   CardChannels outputs_;

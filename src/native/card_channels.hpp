@@ -6,8 +6,8 @@
 #include <optional>
 #include <vector>
 
+#include "media/resampler.hpp"
 #include "native/card_levels.hpp"
-#include "native/resampler.hpp"
 #include "native/sound_ring.hpp"
 
 namespace corvane::native {
@@ -20,13 +20,13 @@ class CardChannels {
 
   /// For the card's thread.
   struct Own {
-    Resampler::History history;
+    media::Resampler::History history;
     CardLevels::Output level{};
     std::uint64_t begun_in = 0;  ///< which of the bridge's starts it has joined
   };
 
   /// From one thread, while the others run.
-  void add(int ring_bits, Resampler::History history) {
+  void add(int ring_bits, media::Resampler::History history) {
     rings_[size_].emplace(ring_bits, size_);
     own_[size_] = std::make_unique<Own>(Own{std::move(history)});
     ++size_;

@@ -1,5 +1,5 @@
 // The resampler's output beside the tone that it should be, worked out exactly.
-#include "native/resampler.hpp"
+#include "media/resampler.hpp"
 
 #include <gtest/gtest.h>
 
@@ -8,7 +8,7 @@
 
 #include "media/each_processor.hpp"
 
-namespace corvane::native {
+namespace corvane::media {
 namespace {
 
 /// In dB below the input: all that differs from the tone at `gain`, whether by noise, level or phase.
@@ -67,4 +67,4 @@ TEST(Ultrasound, DoesNotFoldIntoTheAudibleBand) {
 TEST(AResampler, LooksHalfAMillisecondAheadAt48Kilohertz) { EXPECT_EQ(Resampler(48'000, 48'000).lookahead(), 24); }
 
 }  // namespace
-}  // namespace corvane::native
+}  // namespace corvane::media

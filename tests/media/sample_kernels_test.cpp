@@ -1,12 +1,12 @@
 // The vector loops of each kind of processor, against plain ones.
-#include "native/sample_kernels.hpp"
+#include "media/sample_kernels.hpp"
 
 #include <cmath>
 
 #include "base/random.hpp"
 #include "media/each_processor.hpp"
 
-namespace corvane::native {
+namespace corvane::media {
 namespace {
 
 std::vector<float> noise(std::size_t count, Random& random) {
@@ -55,4 +55,4 @@ TEST(Levels, AreRoundedToEvenAndClippedAndNotANumberIsSilence) {
 }
 
 }  // namespace
-}  // namespace corvane::native
+}  // namespace corvane::media

@@ -1,15 +1,15 @@
 // Highway compiles this file once for each kind of processor.
-#include "native/sample_kernels.hpp"
+#include "media/sample_kernels.hpp"
 
 #undef HWY_TARGET_INCLUDE
-#define HWY_TARGET_INCLUDE "native/sample_kernels.cpp"
+#define HWY_TARGET_INCLUDE "media/sample_kernels.cpp"
 #include "base/vector_targets.hpp"
 // Next, as it includes this file again.
 #include <hwy/foreach_target.h>
 #include <hwy/highway.h>
 
 HWY_BEFORE_NAMESPACE();
-namespace corvane::native::HWY_NAMESPACE {
+namespace corvane::media::HWY_NAMESPACE {
 
 namespace hn = hwy::HWY_NAMESPACE;
 
@@ -93,11 +93,11 @@ void vectors_to_samples(const std::int32_t* levels, float* samples, std::size_t 
   }
 }
 
-}  // namespace corvane::native::HWY_NAMESPACE
+}  // namespace corvane::media::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
 #if HWY_ONCE
-namespace corvane::native {
+namespace corvane::media {
 
 HWY_EXPORT(filter_vectors);
 HWY_EXPORT(interpolate_outputs);
@@ -123,5 +123,5 @@ void to_samples(const std::int32_t* levels, float* samples, std::size_t count) {
   HWY_DYNAMIC_DISPATCH(vectors_to_samples)(levels, samples, count);
 }
 
-}  // namespace corvane::native
+}  // namespace corvane::media
 #endif

@@ -1,4 +1,4 @@
-#include "native/resampler.hpp"
+#include "media/resampler.hpp"
 
 #include <algorithm>
 #include <cmath>
@@ -6,7 +6,7 @@
 
 #include "base/assert.hpp"
 
-namespace corvane::native {
+namespace corvane::media {
 namespace {
 
 /// Rows of the table for one input sample. Cubic interpolation between the rows errs by -140 dB.
@@ -141,4 +141,4 @@ void Resampler::run(History& history, const float* in, float* out) {
   }
 }
 
-}  // namespace corvane::native
+}  // namespace corvane::media

@@ -5,9 +5,9 @@
 #include <span>
 #include <vector>
 
-#include "native/sample_kernels.hpp"
+#include "media/sample_kernels.hpp"
 
-namespace corvane::native {
+namespace corvane::media {
 
 /// A polyphase windowed sinc, whose errors are 120 dB down to 20 kHz. The coefficients of a pass are worked out once,
 /// and serve every channel. journal/short-way-to-the-card.md compares it with the libraries. All but the constructor
@@ -39,7 +39,7 @@ class Resampler {
 
   /// Of the next output, in input samples after the next one to be read.
   double position() const { return position_; }
-  void restart() { position_ = 0; }
+  void restart(double position = 0) { position_ = position; }
 
   /// Prepares a pass whose outputs are `step` input samples apart. It ends when either side has run out.
   Pass plan(double step, std::size_t available, std::size_t wanted);
@@ -72,4 +72,4 @@ class Resampler {
   double position_ = 0;
 };
 
-}  // namespace corvane::native
+}  // namespace corvane::media

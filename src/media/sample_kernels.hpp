@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <vector>
 
-namespace corvane::native {
+namespace corvane::media {
 
 /// No vector holds more samples. Each function may read and write up to the next multiple of this, and is safe in real
 /// time.
@@ -42,4 +42,4 @@ void interpolate_row(const float* table, std::size_t width, float place, float* 
 void to_levels(const float* samples, std::uint32_t* levels, std::size_t count);
 void to_samples(const std::int32_t* levels, float* samples, std::size_t count);
 
-}  // namespace corvane::native
+}  // namespace corvane::media
