@@ -121,6 +121,8 @@ Action declare_rehearse(CLI::App& options) {
       ->check(CLI::Range(1, 1000))
       ->capture_default_str()
       ->needs(sim);
+  options.add_flag("--profile", arguments->rig.profile, "Trace every core and thread, and write DIR/profile.json")
+      ->needs("--installed");
   declare_native(options, *arguments);
   return [arguments] { return rehearse(*arguments); };
 }

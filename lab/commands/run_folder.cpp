@@ -12,7 +12,8 @@ namespace corvane::cli {
 namespace {
 
 /// The evidence goes last, since its manifest is what shows that the rest is a run's.
-constexpr const char* kLeftByARun[] = {"report.json", "report.html", "listen", "pcap", "logs", "disks", "evidence"};
+constexpr const char* kLeftByARun[] = {"report.json", "report.html", "profile.json", "listen",
+                                       "pcap",        "logs",        "disks",        "evidence"};
 
 /// In a folder of disks that was asked to be kept, so that a later run which does not ask spares it too.
 constexpr char kKeptMark[] = ".kept";

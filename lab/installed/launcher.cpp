@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "installed/collector.hpp"
+#include "installed/profiler.hpp"
 #include "rig/plant_requests.hpp"
 #include "rig/stall_watch.hpp"
 #include "rig/usage.hpp"
@@ -22,8 +23,9 @@ Duration watch_interval(const show::Show& show) {
 
 class Launcher {
  public:
-  Launcher(NativePlant& plant, worlds::Recorder* recorder)
+  Launcher(NativePlant& plant, worlds::Recorder* recorder, Profiler* profiler)
       : plant_(plant),
+        profiler_(profiler),
         parts_(plant.parts()),
         clock_(plant.clock()),
         board_(parts_.show.nodes.size()),
@@ -44,6 +46,7 @@ class Launcher {
     requests_.close();
     const TrueTime ended = clock_.now();
     const Duration stall = stalls_.worst();
+    if (profiler_ != nullptr) profiler_->stop();
     conductor_.finish(ended);
     plant_.finish();
     os::set_priority(os::Priority::ordinary);
@@ -72,7 +75,10 @@ class Launcher {
   void conduct() {
     const TrueTime end = TrueTime{} + parts_.scenario.duration;
     for (TrueTime now = clock_.now(); now < end && show_progress(now); now = clock_.now()) {
-      for (const auto& [node, status] : board_.take_clock_news()) conductor_.observe(node, status);
+      for (const auto& [node, status] : board_.take_clock_news()) {
+        conductor_.observe(node, status);
+        if (profiler_ != nullptr) profiler_->note(node, status);
+      }
       requests_.answer_waiting();
       const TrueTime due = conductor_.advance(clock_.now());
       plant_.settle(now);
@@ -109,6 +115,7 @@ class Launcher {
   }
 
   NativePlant& plant_;
+  Profiler* profiler_;
   const NativePlant::Parts& parts_;
   RunClock clock_;
   rig::LatestStatus board_;
@@ -124,11 +131,14 @@ class Launcher {
 }  // namespace
 
 Result<worlds::RunOutcome> play(NativePlant& plant, worlds::Recorder* recorder) {
+  const Result<std::unique_ptr<Profiler>> profiler = plant.parts().crew.profile ? Profiler::start(plant) : nullptr;
+  if (!profiler) return tl::unexpected(profiler.error());
   const std::vector<os::Core> cores = os::allowed_cores();
   os::keep_to(plant.parts().cores.launcher);
-  Result<worlds::RunOutcome> measured = Launcher(plant, recorder).run();
+  Result<worlds::RunOutcome> measured = Launcher(plant, recorder, profiler->get()).run();
   os::keep_to(cores);
-  return measured;
+  if (!measured || !*profiler) return measured;
+  return (*profiler)->write(plant.parts().options.out / "profile.json").map([&] { return *measured; });
 }
 
 }  // namespace corvane::installed

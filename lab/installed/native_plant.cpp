@@ -279,6 +279,7 @@ Result<> NativePlant::start(NodeId id, const std::vector<std::string>& words, st
                          .priority = std::min(parts_.cores.places[id].priority, kLowestRealTime)});
   if (!child) return tl::unexpected(child.error());
   os::keep_to(place.cores, child->id());
+  channel(id).header().process = child->id();
   channel(id).header().real_time =
       os::set_priority(place.priority, child->id()) && place.priority != os::Priority::ordinary;
   nodes_[id].child.emplace(std::move(*child));

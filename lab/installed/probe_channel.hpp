@@ -7,6 +7,7 @@
 #include <bitset>
 
 #include "assembly/controller_services.hpp"
+#include "installed/turn_times.hpp"
 #include "native/node_log.hpp"
 #include "os/scheduling.hpp"
 #include "os/shared_memory.hpp"
@@ -82,6 +83,7 @@ class ProbeChannel {
     os::Priority priority{};
     physics::PowerUp power_up;
     assembly::DiskFate store;  ///< of a controller
+    std::atomic<int> process;  ///< and this after it
 
     std::atomic<bool> run_is_over;  ///< the process is to write its last readings, and exit with 0
 
@@ -103,7 +105,17 @@ class ProbeChannel {
   Header& header() const { return *reinterpret_cast<Header*>(memory_.bytes().data()); }
 
   /// Each message is a NodeOrder. Some may be waiting when the process starts.
-  rig::Ring orders() const { return rig::Ring(memory_.bytes().first(kOrdersEnd).subspan(sizeof(Header))); }
+  rig::Ring orders() const { return rig::Ring(memory_.bytes().first(kOrdersEnd).subspan(kTimesEnd)); }
+
+  /// Of one thread. A process of switches has them in its first channel, as thread 0.
+  TurnTimes& turn_times(std::size_t thread) const {
+    return reinterpret_cast<TurnTimes*>(&memory_.bytes()[sizeof(Header)])[thread];
+  }
+
+  /// Empty unless the run is profiled.
+  std::optional<TurnTimer> turn_timer(std::size_t thread) const {
+    return turn_times(thread).epoch == TrueTime{} ? std::nullopt : std::optional(TurnTimer(turn_times(thread)));
+  }
 
   /// One thread's records, through a rig::RecordWriter. A switch uses thread 0. The launcher writes here only while
   /// there is no process, and writes each Boot and End.
@@ -120,7 +132,9 @@ class ProbeChannel {
 
  private:
   /// A ring takes memory only as far as it fills.
-  static constexpr std::size_t kOrdersEnd = 1 << 20;
+  static constexpr std::size_t kTimesEnd = 1 << 18;
+  static_assert(sizeof(Header) + native::kMostThreads * sizeof(TurnTimes) <= kTimesEnd);
+  static constexpr std::size_t kOrdersEnd = kTimesEnd + (1 << 20);
   static constexpr std::size_t kLongRings = native::kMostThreads + 3;
 
   explicit ProbeChannel(SharedMemory memory) : memory_(std::move(memory)) {}

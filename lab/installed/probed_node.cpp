@@ -18,6 +18,8 @@
 namespace corvane::installed {
 namespace {
 
+constexpr Duration kLongestSleepOfControl = 50ms;
+
 class ChannelProbe final : public native::Probe {
  public:
   ChannelProbe(const ProbeChannel& channel, SharedRun run)
@@ -27,8 +29,10 @@ class ChannelProbe final : public native::Probe {
         inventory_(std::move(run.inventory)),
         orders_(channel.orders()),
         names_(channel.names()) {
-    for (std::size_t thread = 0; thread < native::kMostThreads; ++thread)
+    for (std::size_t thread = 0; thread < native::kMostThreads; ++thread) {
       records_.emplace_back(channel.evidence(thread));
+      timers_.push_back(channel.turn_timer(thread));
+    }
   }
 
   evidence::Sink& records(std::size_t thread) override { return records_[thread]; }
@@ -37,6 +41,9 @@ class ChannelProbe final : public native::Probe {
   const native::Crystal* crystal() override { return modelled_ ? &modelled_->crystal() : nullptr; }
   native::PortStamps* port_stamps() override { return modelled_.get(); }
   native::Reference* reference() override { return modelled_.get(); }
+  native::TurnObserver* turn_observer(std::size_t thread) override {
+    return timers_[thread] ? &*timers_[thread] : nullptr;
+  }
 
   control::ControllerApi& watch(control::ControllerApi& desk, evidence::Sink& records) override {
     return door_.emplace(hardware_.show, inventory_, desk, records, native::machine_now);
@@ -44,6 +51,7 @@ class ChannelProbe final : public native::Probe {
 
   // As under a rack's service, control is one step below the lanes.
   void place_thread(std::size_t thread) override {
+    if (thread == 0) is_placed_ = true;
     if (header_.priority == os::Priority::ordinary) return;
     const bool gives_way = thread == 0 && hardware_.show.nodes[hardware_.node].role == show::Role::device;
     header_.real_time = os::set_priority(os::Priority{static_cast<int>(header_.priority) - (gives_way ? 1 : 0)});
@@ -53,6 +61,8 @@ class ChannelProbe final : public native::Probe {
   void before_turn(platform::Panel& panel) override {
     const TrueTime now = native::machine_now();
     header_.turned.store(now, std::memory_order_relaxed);
+    // The first turn is taken by the thread that will be the first lane.
+    if (timers_[0] && is_placed_) timers_[0]->begin_turn(timers_[0]->last_began() + kLongestSleepOfControl, now);
     orders_.read([&](Bytes message) {
       const physics::Order order = rig::take_value<NodeOrder>(message).order;
       if (const auto* press = std::get_if<platform::Press>(&order)) panel.press(*press);
@@ -76,6 +86,8 @@ class ChannelProbe final : public native::Probe {
   rig::Ring orders_;
   rig::Ring names_;
   std::vector<rig::RecordWriter> records_;
+  std::vector<std::optional<TurnTimer>> timers_;
+  bool is_placed_ = false;  ///< control is
   std::optional<worlds::RecordingApi> door_;
   std::shared_ptr<const control::StoredShow> named_;  ///< the show whose names the launcher was last told
 };

@@ -16,12 +16,16 @@ namespace {
 /// The launcher's orders wake nobody.
 constexpr Duration kOrdersInterval = 2ms;
 
+/// A prime, so that a profile meets every port.
+constexpr std::uint32_t kFramesForEachTimed = 61;
+
 /// What all the modelled parts of one switch share.
 struct Context {
   const SharedRun& run;
   const physics::Sources& sources;
   const ProbeChannel& channel;
   switching::Enclosure& enclosure;
+  TurnTimer* timer;  ///< of the process, if the run is profiled
 
   const show::Link& link_at(PortId port) const { return run.hardware.links[link_id(port)]; }
   LinkId link_id(PortId port) const { return run.hardware.nodes[channel.header().node].ports[port]; }
@@ -154,6 +158,9 @@ class ModelledHardware final : public switching::Hardware, SwitchSurroundings, e
   }
 
   void carry(PortId port, physics::Departure&& departure) override {
+    if (context_.timer != nullptr && ++carried_ % kFramesForEachTimed == 0 && departure.frame.is_media() &&
+        context_.enclosure.outer_port(port) != nullptr)
+      context_.timer->note_packet(native::machine_now() - departure.arrives);
     context_.enclosure.carry(port, std::move(departure.frame), departure.arrives, departure.tag);
   }
   void tap(PortId port, TrueTime arrives, Bytes frame) override { tap_at(port, arrives, frame); }
@@ -168,6 +175,7 @@ class ModelledHardware final : public switching::Hardware, SwitchSurroundings, e
   physics::Chassis chassis_;
   std::map<PortId, HostCable> host_cables_;
   std::uint64_t went_round_ = 0;
+  std::uint32_t carried_ = 0;
   TrueTime count_due_;
 };
 
@@ -207,9 +215,10 @@ Result<> SwitchProbes::run(std::vector<switching::SwitchPlan> plans, switching::
       if (plan.config.ports[port] == fabric::PortKind::guest) plan.ports[port].link = {};
     }
   }
+  std::optional<TurnTimer> timer = channels_.front().turn_timer(0);
   options.make_hardware = [&](switching::Enclosure& enclosure, TrueTime now) {
-    return std::make_unique<ModelledHardware>(Context{run_, *sources, *channel_of(enclosure.plan().node), enclosure},
-                                              now);
+    const Context context{run_, *sources, *channel_of(enclosure.plan().node), enclosure, timer ? &*timer : nullptr};
+    return std::make_unique<ModelledHardware>(context, now);
   };
   ProbeChannel::Header& header = channels_.front().header();
   return switching::run_switches(std::move(plans), options, [&, has_place = false]() mutable {
@@ -218,6 +227,7 @@ Result<> SwitchProbes::run(std::vector<switching::SwitchPlan> plans, switching::
       header.real_time = os::set_priority(header.priority);
       header.cores.enter();
     }
+    if (timer) timer->begin_turn(timer->last_began() + options.tick);
     return header.run_is_over || stop();
   });
 }

@@ -8,6 +8,9 @@
 
 namespace corvane::installed {
 
+/// A device that has this many frames a second costs more for those than for its wake-ups.
+inline constexpr double kFramesOfADesk = 30'000;
+
 /// By NodeId: the frames that enter and leave each node under the show's routes.
 std::vector<double> frames_per_second(const show::Show& show);
 

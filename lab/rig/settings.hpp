@@ -47,6 +47,9 @@ struct Settings {
   std::optional<std::size_t> bundle_bytes;  ///< the longest datagram on a cable, else run_rig() chooses
   bool rehearsal = true;                    ///< `status` and `fault` prefer a plant that is not one
   std::string upgrade;                      ///< if given, the program that a node runs once it has been restarted
+  /// Installed nodes only: write profile.json, which says where the time went. Off, because it needs CAP_PERFMON and
+  /// takes processor time. Turn it on to trace a gap. See journal/where-the-time-goes.md.
+  bool profile = false;
   std::map<NodeId, ControllerPost> controllers;
   worlds::Intercom* intercom = nullptr;     ///< to them, for the crew's events
   std::optional<fleet::MachineSlot> berth;  ///< where several machines share the show

@@ -134,12 +134,14 @@ bool MediaLane::wait() {
   }
   if (watched_.size() > 1) wait_for(watched_, until - machine_now());
   if (watched_.size() > 1 ? watched_.front().revents != 0 : wake_.sleep_until(until)) wake_.clear();
+  sleeps_until_ = std::max(until, witness_.now());
   return resting;
 }
 
 // Most looks find the first lane on time, and leave the engine alone.
 void MediaLane::stand_by() {
-  const bool is_woken = wake_.sleep_until(witness_.now() + std::min(due_ - now(), kLongestSleep));
+  sleeps_until_ = witness_.now() + std::clamp<Duration>(due_ - now(), 0ns, kLongestSleep);
+  const bool is_woken = wake_.sleep_until(sleeps_until_);
   if (is_woken) wake_.clear();
   witness_.move_to(machine_now());
   if (is_woken || now() >= turn_due_ || is_first_lane_overdue()) {
@@ -163,6 +165,7 @@ bool MediaLane::is_first_lane_overdue() {
 }
 
 void MediaLane::take_turn(bool has_rested) {
+  if (records_.observer() != nullptr) records_.observer()->begin_turn(sleeps_until_);
   Haul all;
   for (const Leg leg : kLegs) {
     all += is_standby_ ? legs_[leg]->collect_as_standby(*this)
@@ -177,6 +180,7 @@ void MediaLane::take_turn(bool has_rested) {
   records_.mark_progress(witness_.now());
   if (sound_card_) sound_card_->set_time(tick());
   if (ports_ && !is_standby_) ports_->set_time(tick());
+  if (records_.observer() != nullptr) records_.observer()->end_turn();
 }
 
 LocalTime MediaLane::millisecond_began() {
@@ -203,6 +207,7 @@ TrueTime MediaLane::begin_batch() {
 // A stamp is never later than the turn that hears of it.
 void MediaLane::arrived(Leg leg, const wire::Datagram& datagram, TrueTime at) {
   has_unrun_batch_ = true;
+  if (records_.observer() != nullptr) records_.observer()->note_packet(witness_.now() - std::min(at, witness_.now()));
   task_->on_datagram(leg, datagram, crystal_.read(std::min(at, witness_.now())));
 }
 

@@ -108,6 +108,7 @@ class MediaLane final : public platform::MediaThread,
   Pacer pacer_;
   std::vector<pollfd> watched_;
   LocalTime due_;
+  TrueTime sleeps_until_;
   Duration expected_rest_{};  ///< after this turn, going by the last
   MediaLane* standby_ = nullptr;
   bool is_standby_ = false;

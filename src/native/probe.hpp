@@ -5,6 +5,7 @@
 #include "evidence/records.hpp"
 #include "native/own_show.hpp"
 #include "native/time_sources.hpp"
+#include "native/turn_observer.hpp"
 #include "platform/panel.hpp"
 
 namespace corvane::native {
@@ -37,6 +38,9 @@ class Probe {
   virtual const Crystal* crystal() { return nullptr; }
   virtual PortStamps* port_stamps() { return nullptr; }
   virtual Reference* reference() { return nullptr; }
+
+  /// For the lane that is this thread, if its turns are to be timed.
+  virtual TurnObserver* turn_observer(std::size_t /*thread*/) { return nullptr; }
 };
 
 }  // namespace corvane::native

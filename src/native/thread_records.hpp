@@ -13,6 +13,7 @@ class ThreadRecords final : public evidence::Sink {
   ThreadRecords(std::size_t thread, NodeLog& log, Probe* probe)
       : log_(log.input(thread)),
         probe_(probe ? &probe->records(thread) : nullptr),
+        observer_(probe ? probe->turn_observer(thread) : nullptr),
         logs_packets_(log.wants_packets()) {}
 
   void write(const evidence::Record& record) override {
@@ -23,6 +24,9 @@ class ThreadRecords final : public evidence::Sink {
                                 std::holds_alternative<evidence::Captured>(fact);
     if (is_of_a_packet ? logs_packets_ : !probe_ || !std::holds_alternative<evidence::Tapped>(fact)) log_.write(record);
   }
+
+  /// Null unless the run is profiled.
+  TurnObserver* observer() const { return observer_; }
 
   bool wants_packets() const { return probe_ != nullptr || logs_packets_; }
 
@@ -36,6 +40,7 @@ class ThreadRecords final : public evidence::Sink {
  private:
   evidence::Sink& log_;
   evidence::Sink* probe_;
+  TurnObserver* observer_;
   bool logs_packets_;
   TrueTime mark_due_;
 };

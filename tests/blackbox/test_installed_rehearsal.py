@@ -3,8 +3,11 @@
 import collections
 import json
 import os
+import subprocess
+import sys
 from pathlib import Path
 
+import numpy as np
 import pytest
 from forgery import SECOND
 from live import PATIENCE_S, process_state, running
@@ -271,3 +274,18 @@ def test_the_club_is_edited_given_a_spare_and_given_new_keys(tmp_path, pace):
     run = rehearse(tmp_path, CLUB, scenario, "--installed", prefix=(*WITH_DEFAULTS, *pace.prefix))
     run.assert_holds("play", "gaps", "ack", "keep")
     assert run.report["requests_acknowledged"] == run.report["requests"]
+
+
+def test_a_profile_names_the_thread_that_was_late(tmp_path):
+    if os.geteuid() != 0:
+        pytest.skip("only root may trace every core")
+    night = 'duration = "7s"\nevent = [{ at = "5s", for = "600ms", do = "freeze", node = "box" }]'
+    run = rehearse(tmp_path, SHOW, night, "--installed", "--profile", prefix=WITH_DEFAULTS)
+    profile = json.loads((run.out / "profile.json").read_text())
+    lane = next(each for each in profile["threads"] if (each["node"], each["kind"]) == ("box", "sender"))
+    assert max(late for _, late, _, _ in lane["worst_ms"]) > 300
+    script = Path(__file__).parents[2] / "bench" / "festival_profile.py"
+    said = subprocess.run([sys.executable, script, run.out], capture_output=True, text=True, check=True).stdout
+    ran = dict(zip(profile["kinds"], np.sum([slot[3:] for core in profile["cores"] for slot in core["us"]], axis=0)))
+    assert min(ran[kind] for kind in ("switch", "sender", "receiver", "control", "writer")) > 0
+    assert "sender late" in said and "real-time %" in said
