@@ -20,6 +20,11 @@ class WithKeepersAway : public AtTheDesk {
     asked.ticket = desk().submit(asked).ticket;
     return ask(asked, 2s);
   }
+  void give_mix_7(std::uint16_t channels) {
+    const Blob file = model.edited_file(
+        [&](Plant& it) { std::get<media::AudioFormat>(it.streams[7].source.stream.format).channels = channels; });
+    EXPECT_NE(ask(ApplyShow{.file = file, .may_remove = {"*"}}).outcome, Outcome::unavailable);
+  }
   void expect_the_route() { EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 7)})); }
 
   const Contents old_store = model.store().contents;
@@ -361,13 +366,21 @@ TEST_F(WithKeepersAway, AnOldStoreDoesNotGiveABlankRackAPatchThatAnotherHasRefus
   EXPECT_THAT(playing(0), testing::Not(testing::Contains(stereo(0, 7))));
 }
 
+TEST_F(WithKeepersAway, AChannelThatAnApplyRemovedDoesNotReturnInAPatchThatTheStoreHadLost) {
+  ASSERT_EQ(ask(add(0, 4, 7)).outcome, Outcome::acknowledged);
+  cut({0});
+  reboot_with(model.controller(), old_store);
+  model.run_for(3s);
+  give_mix_7(1);
+  give_mix_7(2);
+  model.controller().reboot();
+  model.run_for(3s);
+  heal();
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), {{4, 1}, 7}}));
+}
+
 TEST_F(WithKeepersAway, AChannelThatAnApplyRemovedDoesNotReturnInAPatchThatTheStoreThoughtLocked) {
   const auto lock = [](int is_on) { return Patch{.settings = {{rack(0), 4, {}, Setting::lock, is_on}}}; };
-  const auto give_mix_7 = [&](std::uint16_t channels) {
-    const Blob file = model.edited_file(
-        [&](Plant& it) { std::get<media::AudioFormat>(it.streams[7].source.stream.format).channels = channels; });
-    EXPECT_NE(ask(ApplyShow{.file = file, .may_remove = {"*"}}).outcome, Outcome::unavailable);
-  };
   ASSERT_EQ(ask(lock(1)).outcome, Outcome::acknowledged);
   const Contents locked = model.store().contents;
   ASSERT_EQ(ask(lock(0)).outcome, Outcome::acknowledged);

@@ -203,6 +203,16 @@ void Mirror::edit_versions(const std::function<void(proto::Op&)>& change) {
   outlook_.reset();
 }
 
+void Mirror::name_in_versions(const std::vector<Source>& sources) {
+  for (const auto& [number, entry] : mailbox_.entries()) {
+    if (!entry.op.has_show()) continue;
+    for (const Source& source : sources) name_source(mailbox_.at(number).op, source);
+    mailbox_.save_again(number);
+  }
+  note_erasures();
+  outlook_.reset();
+}
+
 const Mailbox::Entry* Mirror::next_to_clear() const {
   const auto next = mailbox_.entries().lower_bound(cleared_end_);
   if (next == mailbox_.entries().end() || !is_live() || cleared_bytes_ >= kWindowBytes) return nullptr;

@@ -100,6 +100,8 @@ class Mirror {
   }
   /// Calls `change` with each queued version of the show.
   void edit_versions(const std::function<void(proto::Op&)>& change);
+  /// Each queued version names these too, unless it has its own form of them. The store takes that change.
+  void name_in_versions(const std::vector<Source>& sources);
   /// The first entry that has not been cleared for sending, if the store has it and the next message has room.
   const Mailbox::Entry* next_to_clear() const;
   /// Clears that entry, after `complete` has had its last word on it.

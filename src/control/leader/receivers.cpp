@@ -59,6 +59,25 @@ void name_sources(proto::Op& version, const Mirror& mirror, const Plant& plant) 
   }
 }
 
+std::map<StreamKey, Source> sources_of(const Plant& plant) {
+  std::map<StreamKey, Source> sources;
+  for (const Plant::Stream& each : plant.streams) {
+    if (!each.removed) sources.emplace(stream_key(each.source.stream), each.source);
+  }
+  return sources;
+}
+
+/// Those of the `former` sources that have other channels in `next`, or have changed between sound and pictures. Any
+/// other change leaves the same routes whichever version brings it.
+std::vector<Source> reshaped(const std::map<StreamKey, Source>& former, const std::map<StreamKey, Source>& next) {
+  const auto shape = [](const Source& it) { return std::pair(channels_of(it.stream), it.stream.format.index()); };
+  std::vector<Source> found;
+  for (const auto& [key, source] : former) {
+    if (next.contains(key) && shape(next.at(key)) != shape(source)) found.push_back(source);
+  }
+  return found;
+}
+
 bool brings_foreign_source(const Mailbox& mailbox) {
   return std::ranges::any_of(mailbox.entries(), [](const auto& each) {
     return std::ranges::any_of(each.second.op.sources(),
@@ -145,7 +164,12 @@ void Receivers::follow(const StoredShow& show, bool is_founded, bool is_from_nod
   }
   admission_.reset();
   unsettle_all();
+  // A receiver's table may prove to have streams that its mirror lacks, and its queued versions then name those as the
+  // plant has them. So each must name now what the plant no longer has as it did.
+  const std::map<StreamKey, Source> before = std::exchange(sources_, sources_of(plant_));
+  const std::vector<Source> former = reshaped(before, sources_);
   for (auto& [uid, mirror] : mirrors_) {
+    if (!former.empty()) mirror.name_in_versions(former);
     queue_version(mirror, now);
     for (Mailbox::Entry& entry : to_queue_again[uid]) mirror.push(std::move(entry));
     requests_.note_mail(mirror);

@@ -191,7 +191,8 @@ class Receivers {
   std::optional<media::SampleTime> show_accepted_;
   ShowId show_;
   std::set<std::uint64_t> ancestors_;
-  std::uint64_t file_ = 0;  ///< see proto::Op
+  std::map<StreamKey, Source> sources_;  ///< of that version
+  std::uint64_t file_ = 0;               ///< see proto::Op
   bool is_founded_ = false;
   bool is_first_night_ = false;
   bool is_cut_off_ = false;
