@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "media/cadence.hpp"
+
 namespace corvane::evidence {
 namespace {
 
@@ -99,22 +101,36 @@ void Condenser::take(const SampleClockReading& clock) {
 
 // The route's stamps may now go back, so what it did under the old ones must come first.
 void Condenser::take(const RouteRenumbered& route) {
-  for (const auto& block : pairs_.release_output(route.output)) add_played(block.given, block.played);
+  for (const auto& block : pairs_.release_early(route.output, route.stream)) add_played(block.given, block.played);
   close(grown_to(played_, route.output));
   close(grown_to(gaps_, route.output));
   grown_to(missed_, route.output).clear();
+  grown_to(running_, route.output) = {route.stream, first_packet(route.stream, route.to)};
   pass(route);
 }
 
+void Condenser::take(const Described& stream) {
+  foreign_[stream.stream] = stream.samples_per_packet > 0
+                                ? media::Format{media::AudioFormat{1, stream.samples_per_packet}}
+                                : media::Format{stream.picture};
+  pass(stream);
+}
+
+media::PacketNumber Condenser::first_packet(StreamId stream, media::SampleTime from) const {
+  if (stream < show_.streams.size()) return media::Cadence(show_.streams[stream].media.format).first_heard(from);
+  return foreign_.contains(stream) ? media::Cadence(foreign_.at(stream)).first_heard(from) : 0;
+}
+
 void Condenser::take(const RouteStarted& route) {
-  grown_to(running_, route.output) = route.stream;
+  grown_to(running_, route.output) = {route.stream, first_packet(route.stream, route.from)};
   pass(route);
 }
 
 // The route gives its notices again, for what it still covers. One that stopped before it on that output does not.
 void Condenser::take(const RouteStopped& route) {
-  const StreamId stream = grown_to(running_, route.output);
-  std::erase_if(grown_to(missed_, route.output), [&](const media::Gap& it) { return it.stream == stream; });
+  const Running running = grown_to(running_, route.output);
+  std::erase_if(grown_to(missed_, route.output),
+                [&](const media::Gap& it) { return it.stream == running.stream && it.first >= running.first; });
   pass(route);
 }
 

@@ -40,6 +40,13 @@ class Condenser final : public Sink {
     std::optional<StreamId> begun;
   };
 
+  /// The last route to start on an output.
+  struct Running {
+    StreamId stream = 0;
+    media::PacketNumber first = 0;
+  };
+
+  void take(const Described& stream);
   void take(const ClockReading& clock);
   void take(const SampleClockReading& clock);
   void take(const RouteRenumbered& route);
@@ -62,6 +69,7 @@ class Condenser final : public Sink {
   template <class Kind>
   void close(Run<Kind>& run);
 
+  media::PacketNumber first_packet(StreamId stream, media::SampleTime from) const;
   void add_played(TrueTime given, const Played& played);
   void release_pairs(TrueTime now = TrueTime::never());
   bool tally(TrueTime given, const Played& played);
@@ -82,11 +90,12 @@ class Condenser final : public Sink {
 
   PrecedenceFilter pairs_;
   std::map<StreamId, Run<Captured>> captured_;
-  std::vector<Run<Played>> played_;                   ///< by output
-  std::vector<Run<Shown>> shown_;                     ///< by output
-  std::vector<Run<media::Gap>> gaps_;                 ///< by output
-  std::vector<std::vector<media::Gap>> missed_;       ///< by output: noticed, and not reported yet
-  std::vector<StreamId> running_;                     ///< by output
+  std::vector<Run<Played>> played_;              ///< by output
+  std::vector<Run<Shown>> shown_;                ///< by output
+  std::vector<Run<media::Gap>> gaps_;            ///< by output
+  std::vector<std::vector<media::Gap>> missed_;  ///< by output: noticed, and not reported yet
+  std::vector<Running> running_;                 ///< by output
+  std::map<StreamId, media::Format> foreign_;
   std::unordered_map<std::uint64_t, Harmed> harmed_;  ///< by port, harm and stream
   std::map<PortId, PortCounters> counters_;
   std::map<media::OutputId, media::RouteStats> stats_;

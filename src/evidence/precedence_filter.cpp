@@ -61,17 +61,23 @@ bool PrecedenceFilter::add(TrueTime at, const Played& played) {
 std::vector<Block> PrecedenceFilter::release(TrueTime now) {
   std::vector<Block> blocks;
   for (auto& [output, held] : held_) {
-    for (; !held.empty() && held.begin()->second.final <= now; held.erase(held.begin()))
-      blocks.push_back(held.begin()->second);
+    for (; !held.empty() && held.begin()->second.final <= now; held.erase(held.begin())) {
+      if (!held.begin()->second.is_released) blocks.push_back(held.begin()->second);
+    }
   }
   std::erase_if(held_, [](const auto& each) { return each.second.empty(); });
   due_ = held_.empty() ? TrueTime::never() : now + kReleaseInterval;
   return blocks;
 }
 
-std::vector<Block> PrecedenceFilter::release_output(media::OutputId output) {
+std::vector<Block> PrecedenceFilter::release_early(media::OutputId output, StreamId stream) {
+  auto& held = held_[output];
+  const auto is_its = [&](const auto& it) { return it.second.played.stream == stream; };
+  const auto end = std::find_if(held.rbegin(), held.rend(), is_its).base();
   std::vector<Block> blocks;
-  for (const auto& [fire, block] : std::exchange(held_[output], {})) blocks.push_back(block);
+  for (auto each = held.begin(); each != end; ++each) {
+    if (!std::exchange(each->second.is_released, true)) blocks.push_back(each->second);
+  }
   return blocks;
 }
 

@@ -14,7 +14,8 @@ class PrecedenceFilter {
   struct Block {
     TrueTime given;
     Played played;
-    TrueTime final;  ///< after this, nothing can replace it
+    TrueTime final;            ///< after this, nothing can replace it
+    bool is_released = false;  ///< it is kept only to cover the other source's blocks
   };
 
   /// False if the record needs no holding, and is to be used as it is.
@@ -26,8 +27,8 @@ class PrecedenceFilter {
 
   /// What has become final, in the order in which each output fires it.
   std::vector<Block> release(TrueTime now = TrueTime::never());
-  /// All that is held of one output.
-  std::vector<Block> release_output(media::OutputId output);
+  /// What is held of one output, up to the last block of `stream`, though it is not final.
+  std::vector<Block> release_early(media::OutputId output, StreamId stream);
 
  private:
   bool add(TrueTime at, const Played& played);

@@ -116,5 +116,35 @@ TEST_F(Condensing, TheLastGapOfAStoppedRouteOutlastsTheStopOfTheNextAndAPowerCut
   EXPECT_EQ(gaps[0].packets, 35);
 }
 
+TEST_F(Condensing, AStopLapsesOnlyItsOwnRoutesNoticesThoughTheRouteBeforeHadTheSameStream) {
+  constexpr StreamId kForeign = 0x8000'0001;
+  at(0ms, Described{kForeign, 48});
+  for (const StreamId stream : {StreamId{0}, kForeign}) {
+    const auto output = static_cast<media::OutputId>(stream == kForeign);
+    at(0ms, RouteStarted{.output = output, .channels = 1, .stream = stream});
+    at(0ms, RouteStopped{output, {70 * 48}});
+    at(0ms, RouteStarted{.output = output, .channels = 1, .stream = stream, .first_channel = 1, .from{70 * 48}});
+    at(0ms, Missed{{.output = output, .stream = stream, .first = 10, .packets = 35}});
+    at(0ms, Missed{{.output = output, .stream = stream, .first = 70, .packets = 9}});
+    at(0ms, RouteStopped{output, {73 * 48}});
+  }
+  const std::vector<media::Gap> gaps = written<media::Gap>();
+  ASSERT_EQ(gaps.size(), 2);
+  EXPECT_EQ(gaps[0].packets, 35);
+  EXPECT_EQ(gaps[1].packets, 35);
+}
+
+TEST_F(Condensing, WhatALateOutputPlayedBeforeItMovedStillCoversItsBackup) {
+  using enum media::Precedence;
+  show_.streams.resize(2);
+  at(1ms, Played{.stream = 0, .samples = 24, .stamp{0}, .fire{192}, .precedence = selected});
+  at(1ms, RouteRenumbered{.stream = 0, .from{24}, .to{-24}});
+  at(1ms, Played{.stream = 1, .samples = 48, .stamp{0}, .fire{192}, .precedence = fallback});
+  const std::vector<Played> runs = written<Played>();
+  ASSERT_EQ(runs.size(), 2);
+  EXPECT_EQ(runs[1].fire, runs[0].fire + runs[0].samples);
+  EXPECT_EQ(runs[1].samples, 24);
+}
+
 }  // namespace
 }  // namespace corvane::evidence
