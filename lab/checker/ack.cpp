@@ -32,6 +32,24 @@ bool is_in_both_shows(const CheckContext& context, const Request& apply, NodeId 
          context.versions.at(apply.head.scene).nodes.contains(node);
 }
 
+struct Attachment {
+  TrueTime at;
+  NodeId controller = 0;
+};
+
+/// When the box last said, before `end`, that it had attached to a leader.
+std::optional<Attachment> last_attachment(const CheckContext& context, NodeId box, TrueTime end) {
+  const auto steps = context.table_steps.find(box);
+  if (steps == context.table_steps.end()) return std::nullopt;
+  std::optional<Attachment> last;
+  for (const auto& [at, step] : steps->second) {
+    if (at >= end || !is_attachment(step)) continue;
+    const std::optional<NodeId> leader = leader_in(context.show, step);
+    last = leader ? std::optional(Attachment{at, *leader}) : std::nullopt;
+  }
+  return last;
+}
+
 /// One acknowledged request, at one of its receivers.
 class Claim {
  public:
@@ -269,6 +287,31 @@ class Claim {
     if (!step_.touched.empty() && std::ranges::none_of(box_.spells, in_time)) complain("its time had not come");
   }
 
+  /// Whether faults stood between the receiver and the leader that chose a scene's sample.
+  bool was_kept_from(std::int64_t show_stamp) const {
+    const TrueTime due = context_.show_times.reached(box_.node, media::time_of({show_stamp}), request_.accepted);
+    const std::optional<Attachment> attached = last_attachment(context_, box_.node, request_.closed);
+    if (!attached || due == TrueTime::never() || attached->at > due - kShortestNotice ||
+        !was_timed_afresh(attached->at))
+      return intersects(out_of_reach(context_, box_.node), between(request_.accepted - kSettled, request_.closed));
+    return std::ranges::all_of(kLegs, [&](Leg leg) {
+      return intersects(faults_on(context_, show::path_between(context_.show, attached->controller, box_.node, leg)),
+                        between(attached->at, request_.closed));
+    });
+  }
+
+  /// Whether the leader of that time had inherited the scene, and was free to move it since no receiver had it yet.
+  bool was_timed_afresh(TrueTime at) const {
+    TrueTime began;
+    for (const TrueTime takeover : context_.lineage.takeovers()) {
+      if (takeover <= at) began = std::max(began, takeover);
+    }
+    const auto took_it = [&](const auto& step) { return step.first < at && step.second.key == request_.head.request; };
+    return !request_.head.ahead && began > request_.accepted &&
+           std::ranges::none_of(context_.table_steps,
+                                [&](const auto& box) { return std::ranges::any_of(box.second, took_it); });
+  }
+
   /// A scene's sample is in show time, which means nothing while two times meet.
   void judge_switch(std::int64_t show_stamp) const {
     const SampleTrack& clock = context_.sample_clocks[box_.node];
@@ -281,8 +324,7 @@ class Claim {
       const bool knew_no_time = contains(box_.without_time, (step_.may + kStartUp).ns);
       const bool store_failed = intersects(context_.history.store_outages(), wait());
       const bool on_another_time = context_.on_another_time.contains({&request_, rack_.node});
-      const bool was_away = founded != nullptr || intersects(out_of_reach(context_, box_.node),
-                                                             between(request_.accepted - kSettled, request_.closed));
+      const bool was_away = founded != nullptr || was_kept_from(show_stamp);
       if (!excuse_if(context_.report, "late-for-scene", knew_no_time || store_failed || on_another_time || was_away)) {
         complain("it missed the scene's sample, though nothing kept the controller from it", /*is_overdue=*/true);
       }

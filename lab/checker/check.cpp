@@ -121,7 +121,11 @@ void read_requests(const Dossier& dossier, CheckContext& context) {
 void read_steps(const Dossier& dossier, CheckContext& context) {
   if (context.requests.all().empty() && context.kept_tables.empty() && context.versions.empty()) return;
   // An apply can give the tries of one request different meanings, and only their dates tell them apart.
+  const auto has_a_straggler = [](const Request& it) {
+    return std::ranges::any_of(it.settled, [](const auto& each) { return each.second.late; });
+  };
   const bool needs_times =
+      std::ranges::any_of(context.requests.all(), has_a_straggler) ||
       (!context.versions.empty() && std::ranges::any_of(context.requests.all(), &Request::is_retry)) ||
       std::ranges::any_of(context.requests.all(), [](const Request& it) { return it.head.ahead.has_value(); }) ||
       std::ranges::any_of(context.kept_tables, [](const auto& it) { return !it.second.armed.empty(); });

@@ -266,7 +266,8 @@ void LevelJudge::judge(const std::map<NodeId, Rack>& racks, const Rack& rack) {
 }
 
 /// A mute need not wait for its table.
-Spans LevelJudge::early_mutes(NodeId cables, std::int64_t output) const {
+Spans LevelJudge::early_mutes(const Rack& rack, std::int64_t output) const {
+  const NodeId cables = rack.node;
   Spans times;
   for_each_edit(context_, cables, output, Setting::mute, [&](const Request& request, const Adjusted& edit) {
     if (edit.value == 0) return;
@@ -285,6 +286,11 @@ Spans LevelJudge::early_mutes(NodeId cables, std::int64_t output) const {
                 : end_of_lost_mute(context_, cables, output, said);
     }
     times += between(request.accepted, end);
+    // An old store still has it queued, and sends it again to a table that has lost it too.
+    for (const TrueTime loss : rack.expected.double_losses()) {
+      const TrueTime again = when_stepped(context_, cables, request, control::TableCause::took, loss);
+      if (loss > request.accepted && again != TrueTime::never()) times += between(loss, again);
+    }
   });
   const std::set<NodeId> places = places_on(context_, cables);
   for (const auto& [sent, edit] : context_.requests.leaderless_mutes()) {
@@ -311,7 +317,7 @@ void LevelJudge::judge_output(const Rack& rack, std::int64_t output, const Spans
         times -= allowed[value];
       }
     };
-    if (setting == Setting::mute) allowed[1] += early_mutes(rack.node, output);
+    if (setting == Setting::mute) allowed[1] += early_mutes(rack, output);
     excuse_allowed("early-mute");
     if (setting != Setting::polarity) allow_the_quieter_during_restores(context_, rack, output, setting, allowed);
     if (setting != Setting::polarity) allow_the_tails_of_restores(context_, rack, output, setting, muted, allowed);

@@ -44,7 +44,7 @@ class LevelJudge {
 
   TrueTime when(const ReportedStatus& testimony, media::SampleTime sample) const;
   Values values_of(NodeId cables, std::int64_t output, control::Setting setting, Ramps ramps);
-  Spans early_mutes(NodeId cables, std::int64_t output) const;
+  Spans early_mutes(const Rack& rack, std::int64_t output) const;
   void judge_output(const Rack& rack, std::int64_t output, const Spans& sounding);
   void judge_tails(const Rack& rack, std::int64_t output, control::Setting setting, const Values& allowed);
   void judge_tones(NodeId cables, std::int64_t output);

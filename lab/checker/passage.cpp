@@ -85,6 +85,13 @@ std::vector<NodeId> controllers_of(const show::Show& show) {
   return controllers;
 }
 
+std::optional<NodeId> leader_in(const show::Show& show, const control::TableChange& attachment) {
+  for (const NodeId controller : controllers_of(show)) {
+    if (show.nodes[controller].uid == attachment.key) return controller;
+  }
+  return std::nullopt;
+}
+
 std::vector<TrueTime> store_losses(const CheckContext& context) {
   const std::vector<NodeId> controllers = controllers_of(context.show);
   std::vector<TrueTime> losses = context.history.lost_stores();

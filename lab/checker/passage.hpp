@@ -20,6 +20,13 @@ Spans out_of_reach(const CheckContext& context, NodeId device);
 
 std::vector<NodeId> controllers_of(const show::Show& show);
 
+/// Whether a table made this step as it attached to a leader.
+inline bool is_attachment(const control::TableChange& step) {
+  return step.cause == control::TableCause::other && step.key != 0 && !step.done && !step.accepted;
+}
+/// The controller that such a step names, unless the manifest lacks its uid.
+std::optional<NodeId> leader_in(const show::Show& show, const control::TableChange& attachment);
+
 /// When the store came back old or empty. A store that several controllers share is on none of their disks.
 std::vector<TrueTime> store_losses(const CheckContext& context);
 

@@ -370,6 +370,15 @@ bool knows_the_box(const CheckContext& context, VersionId version, NodeId node) 
   });
 }
 
+Spans changes_of_uid(const CheckContext& context, NodeId cables) {
+  Spans instants;
+  if (!context.said_runs.contains(cables)) return instants;
+  for (Uid uid = 0; const auto& [at, said] : context.said_runs.at(cables)) {
+    if (std::exchange(uid, said.node) != said.node) instants += at.ns;
+  }
+  return instants;
+}
+
 bool has_a_new_uid(const CheckContext& context, NodeId cables, NodeId place, VersionId earlier, VersionId later) {
   const auto words = context.said_runs.find(cables);
   if (words == context.said_runs.end() || earlier == 0 || later == 0) return false;

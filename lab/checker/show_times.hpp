@@ -11,7 +11,7 @@
 
 namespace corvane::checker {
 
-/// It is read before any packet is judged, and only in a run that has requests for a given time.
+/// It is read before any packet is judged, and only in a run that has a use for it.
 class ShowTimes {
  public:
   /// Give it every record of the device, in order.

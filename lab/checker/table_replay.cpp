@@ -197,10 +197,7 @@ class Replay {
     Tenure* tenure = on_cables_.at(cables);
     if (!tenure) return;
     TableHistory& device = devices_.at(tenure->device);
-    for (const NodeId controller :
-         said.cause == TableCause::other ? controllers_of(context_.show) : std::vector<NodeId>{}) {
-      if (context_.show.nodes[controller].uid == said.key) tenure->leader = controller;
-    }
+    if (is_attachment(said)) tenure->leader = leader_in(context_.show, said);
     const std::vector<TableModel::Change>& armed = tenure->held->model.armed();
     const auto cue = std::ranges::find(armed, said.key, &TableModel::Change::key);
     const Request* request = cue == armed.end() ? try_taken(*tenure, said.key, said.accepted) : cue->request;
@@ -501,12 +498,31 @@ class Replay {
     if (devices_.at(tenure.device).steps.has(*tenure.owed, TableCause::took_show, apply.version)) return false;
     // A new leader holds the scenes that it has inherited until it has had time to hear every receiver.
     const auto is_new = [&](TrueTime led) { return led <= now_ && now_ < led + kFounding; };
-    if (tenure.owed->model.armed().empty() && tenure.stepped_at + kCatchingUp < now_ &&
-        std::ranges::none_of(context_.lineage.takeovers(), is_new))
-      return false;
+    const bool is_moving = !tenure.owed->model.armed().empty() || tenure.stepped_at + kCatchingUp >= now_ ||
+                           std::ranges::any_of(context_.lineage.takeovers(), is_new);
+    if (!is_moving && !leaves_the_sound(tenure, apply)) return false;
     return std::ranges::any_of(racks_.at(tenure.device).expected.steps(), [&](const Step& it) {
-      return !it.request->is_apply() && it.request->accepted <= apply.closed && it.request->closed > apply.accepted;
+      return !it.request->is_apply() && it.request->accepted <= apply.closed &&
+             it.request->closed > (is_moving ? apply.accepted : now_);
     });
+  }
+
+  /// Whether the outputs play the same with that version as without, so that no listener can tell when it is taken.
+  bool leaves_the_sound(const Tenure& tenure, const Request& apply) const {
+    const TableState& table = *tenure.owed;
+    if (table.is_blank || is_born_again(context_, table.version, apply.version, {false, tenure.device})) return false;
+    const ShowChange change(context_.versions, table.show, apply.head.scene, tenure.device);
+    const auto is_altered = [&](StreamId stream) {
+      return change.alters(stream) || is_born_again(context_, table.version, apply.version, {true, stream});
+    };
+    const auto is_left = [&](const Feed& it) {
+      return change.part_that_fits(it) == it && !it.either_source(is_altered);
+    };
+    const ShowVersion& before = context_.versions.at(table.show);
+    const ShowVersion& after = context_.versions.at(apply.head.scene);
+    return before.patch_of(tenure.device) == after.patch_of(tenure.device) &&
+           before.delay_of(tenure.device) == after.delay_of(tenure.device) &&
+           std::ranges::all_of(tenure.allowed().feeds, is_left);
   }
 
   void judge_removals(const Tenure& tenure, const Request& apply, const TableSteps::Effect& effect) const {

@@ -110,6 +110,7 @@ Result<> save(const Manifest& manifest, const std::filesystem::path& file) {
     entry["outputs"] = manifest.show.nodes[node].outputs;
     if (manifest.show.nodes[node].may_lead) entry["grandmaster"] = true;
     if (manifest.show.nodes[node].keeper) entry["keeper"] = true;
+    if (manifest.show.nodes[node].role == show::Role::controller) entry["uid"] = manifest.show.nodes[node].uid;
     if (const auto own = show::own_latency_of(manifest.show, manifest.show.nodes[node])) entry["latency"] = *own;
   }
   out << stored.dump(1) << std::endl;
@@ -136,6 +137,7 @@ Result<Manifest> load_manifest(const std::filesystem::path& file) {
       manifest.show.nodes[node].outputs = entry.value("outputs", std::uint16_t{0});
       manifest.show.nodes[node].may_lead = entry.value("grandmaster", false);
       manifest.show.nodes[node].keeper = entry.value("keeper", false);
+      manifest.show.nodes[node].uid = entry.value("uid", Uid{});
       if (entry.contains("latency")) manifest.show.nodes[node].own_latency.value = entry["latency"].get<Duration>();
     }
     link_up(manifest.show);

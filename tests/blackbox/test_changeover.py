@@ -358,6 +358,17 @@ def test_a_straggler_that_had_no_show_time_when_asked_but_had_it_long_before_the
     assert_names(forged, ack="missed the scene's sample")
 
 
+def test_a_straggler_whose_sample_a_new_leader_chose_while_it_could_reach_it(tmp_path):
+    scenario = """duration = "9s"
+        event = [{ at = "4s", for = "1s", do = "cut", node = "controller", traffic = "control" },
+                 { at = "4.2s", do = "swap-route", node = "bar-amp", stream = "fills", together = true },
+                 { at = "4.5s", for = "1s", do = "power-off", node = "controller" }]"""
+    forged = Forgery(rehearse(tmp_path, CLUB, scenario, "--sim"), tmp_path)
+    forged.check().assert_holds("ack")
+    forged.find("controller", "settled")[0][4] = 1
+    assert_names(forged, ack="missed the scene's sample")
+
+
 def etcd_was_down(tmp_path, at, disk="kept"):
     faults = tmp_path / "faults.toml"
     faults.write_text(f'event = [{{ at = "{at}s", for = "1s", do = "power-off", store = "etcd", disk = "{disk}" }}]')
