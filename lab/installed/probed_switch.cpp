@@ -106,6 +106,7 @@ class ModelledHardware final : public switching::Hardware, SwitchSurroundings, e
       : SwitchSurroundings(context),
         orders_(context.channel.orders()),
         records_(context.channel.evidence(0)),
+        is_plugged_in_(context.enclosure.plan().ports.size()),
         chassis_(context.run.hardware, context.sources, spec_for(context), *this, *this, context.enclosure.frames()) {
     chassis_.move_to(now);
   }
@@ -142,8 +143,9 @@ class ModelledHardware final : public switching::Hardware, SwitchSurroundings, e
   void obey(const NodeOrder& given) {
     if (given.node != context_.channel.header().node) return obey_for_host(given);
     const auto* carrier = std::get_if<physics::SetCarrier>(&given.order);
-    carrier != nullptr ? context_.enclosure.set_enabled(carrier->port, carrier->up)
-                       : chassis_.obey(given.order, chassis_.now());
+    if (carrier == nullptr) return chassis_.obey(given.order, chassis_.now());
+    is_plugged_in_[carrier->port] = carrier->up;
+    context_.enclosure.set_enabled(carrier->port, carrier->up);
   }
 
   void obey_for_host(const NodeOrder& given) {
@@ -167,11 +169,19 @@ class ModelledHardware final : public switching::Hardware, SwitchSurroundings, e
 
   // The launcher knows when the power came, and writes that itself.
   void write(const evidence::Record& record) override {
-    if (!std::holds_alternative<evidence::Boot>(record.fact)) records_.write(record);
+    if (!std::holds_alternative<evidence::Boot>(record.fact) && !is_lost_by_no_event(record)) records_.write(record);
+  }
+
+  /// The checker takes a drop for the work of a fault, but here the far end can also take its carrier away by itself.
+  bool is_lost_by_no_event(const evidence::Record& record) {
+    const auto* harmed = std::get_if<evidence::Harmed>(&record.fact);
+    return harmed != nullptr && harmed->harm == evidence::Harm::dropped && is_plugged_in_[harmed->port] &&
+           !ports().counters(harmed->port).carrier;
   }
 
   rig::Ring orders_;
   rig::RecordWriter records_;
+  std::vector<bool> is_plugged_in_;  ///< by port, as the conductor has ordered
   physics::Chassis chassis_;
   std::map<PortId, HostCable> host_cables_;
   std::uint64_t went_round_ = 0;

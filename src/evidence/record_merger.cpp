@@ -5,7 +5,7 @@
 namespace corvane::evidence {
 namespace {
 
-/// A thread that hangs must not fill the memory with the others' records. Its own are then dated late.
+/// A thread that hangs must not fill the memory with the others' records. Its own are then dated late, or left out.
 constexpr std::size_t kMostHeld = 1 << 20;
 
 }  // namespace
@@ -38,6 +38,10 @@ void RecordMerger::release(Sink& sink, bool all) {
 }
 
 void RecordMerger::pass_on(Record& record, Sink& sink) {
+  // At another date, a reading would say that the clock had jumped.
+  const bool is_reading =
+      std::holds_alternative<ClockReading>(record.fact) || std::holds_alternative<SampleClockReading>(record.fact);
+  if (is_reading && record.at < released_) return;
   record.at = released_ = std::max(released_, record.at);
   sink.write(record);
 }

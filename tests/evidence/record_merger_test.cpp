@@ -36,6 +36,22 @@ TEST(RecordMerger, HoldsARecordUntilAStalledThreadHasPassedItsTime) {
   EXPECT_THAT(dates.all, ElementsAre(5, 15, 20, 40, 50));
 }
 
+TEST(RecordMerger, ThatCouldWaitNoLongerForControlGivesNoReadingOfTheClockAnotherDate) {
+  RecordMerger merger(2);
+  Dates dates;
+  merger.input(0).write(progress_mark({10}));
+  for (std::int64_t at = 0; at < (1 << 20) + 100; ++at) merger.input(1).write({{at}, Played{}});
+  merger.release(dates);
+  ASSERT_EQ(dates.all.back(), 99);
+
+  dates.all.clear();
+  merger.input(0).write({{20}, SampleClockReading{{20}}});
+  merger.input(0).write({{20}, ClockReading{{20}}});
+  merger.input(0).write({{100}, ClockReading{{100}}});
+  merger.release(dates);
+  EXPECT_THAT(dates.all, ElementsAre(100, 100));
+}
+
 TEST(RecordMerger, PutsWhatAStandbyHasPlayedAfterTheStartThatTheFirstLaneRecordsLater) {
   RecordMerger merger(3);
   Dates dates;
