@@ -15,13 +15,16 @@ void RecordMerger::Thread::write(const Record& record) {
   if (record.at != TrueTime::never()) held.push_back(record);
 }
 
+bool RecordMerger::is_full() const {
+  return std::ranges::any_of(threads_, [](const Thread& it) { return it.held.size() > kMostHeld; });
+}
+
 void RecordMerger::release(Sink& sink, bool all) {
   const TrueTime until = all ? TrueTime::never() : std::ranges::min_element(threads_, {}, &Thread::reached)->reached;
   const auto first_time = [](const Thread& it) { return it.held.empty() ? TrueTime::never() : it.held.front().at; };
-  const auto is_full = [](const Thread& it) { return it.held.size() > kMostHeld; };
   for (;;) {
     const auto thread = std::ranges::min_element(threads_, {}, first_time);
-    if (thread->held.empty() || (thread->held.front().at > until && std::ranges::none_of(threads_, is_full))) break;
+    if (thread->held.empty() || (thread->held.front().at > until && !is_full())) break;
     Record& record = thread->held.front();
     const std::ptrdiff_t number = thread - threads_.begin();
     if (number == 2 && (std::holds_alternative<Played>(record.fact) || std::holds_alternative<Shown>(record.fact))) {

@@ -27,8 +27,11 @@ class RecordMerger {
   /// Takes one thread's records, in order. Give a thread that starts the others its records first.
   Sink& input(std::size_t thread) { return threads_[thread]; }
 
-  /// With `all`, it holds nothing back.
+  /// With `all`, it holds nothing back. The `sink` may write to the inputs.
   void release(Sink& sink, bool all = false);
+
+  /// Whether it has so many of a thread's records that it no longer waits for the other threads.
+  bool is_full() const;
 
  private:
   struct Thread final : Sink {

@@ -12,10 +12,11 @@ namespace corvane::native {
 /// A period is only ever noticed late, so the earliest of several says where a card is. Times are in seconds.
 class EarliestLag {
  public:
-  void add(double lag, double span) {
+  /// A window also lasts for the `fewest` periods.
+  void add(double lag, double span, int fewest = 1) {
     least_ = watched_ == 0 ? lag : std::min(least_, lag);
     watched_ += span;
-    if (watched_ < kWindow) return;
+    if (watched_ < std::max(kWindow, fewest * span)) return;
     watched_ = 0;
     last_ = least_;
   }
@@ -59,7 +60,7 @@ class DriftLoop {
   /// each of those.
   double pace(TrueTime now, double span) {
     const double bandwidth = std::max(kQuick / (1 + age_ / 2), kCalm);
-    earliest_.add(lag(now), span);
+    earliest_.add(lag(now), span, bandwidth > kCalm ? 1 : kFewestWhenCalm);
     smoothed_ += (earliest_.last() - smoothed_) * std::min(8 * bandwidth * span, 1.0);
     const double wanted = drift_ + 2 * bandwidth * smoothed_;
     if (std::abs(wanted) < kWidest) drift_ += bandwidth * bandwidth * smoothed_ * span;
@@ -83,6 +84,9 @@ class DriftLoop {
   // In radians a second: at first, and once it has settled.
   static constexpr double kQuick = 1;
   static constexpr double kCalm = 0.25;
+
+  /// Periods in a window. A quick loop could not wait for so many long ones.
+  static constexpr int kFewestWhenCalm = 20;
 
   /// Room for two poor crystals. It is under two cents of pitch.
   static constexpr double kWidest = 1e-3;

@@ -20,6 +20,9 @@ constexpr Duration kReportInterval = 1s;
 /// A lane's queue grows with its traffic up to this.
 constexpr std::size_t kLongestBacklog = 800'000;
 
+/// Fewer than any queue holds.
+constexpr std::size_t kRecordsBetweenLooks = 1000;
+
 /// A lane writes a record for each packet that the node sends. The show may give it more streams as it runs.
 std::size_t room_to_send(const show::Show& show, NodeId node) {
   constexpr std::size_t kRoomForPictures = 16'384;
@@ -152,19 +155,26 @@ std::string NodeLog::stream_name(StreamId stream) {
 }
 
 void NodeLog::drain(bool is_last) {
-  std::array<DrainPace::Fill, kMostThreads> fills{};
+  empty_queues();
+  merger_.release(*this, is_last);
+  pace_.note(std::span(fills_).first(inputs_.size()));
+  fills_ = {};
+}
+
+void NodeLog::empty_queues() {
+  written_ = 0;
   for (std::size_t thread = 0; thread < inputs_.size(); ++thread) {
     Input& input = inputs_[thread];
     const std::size_t records = input.pass_on(merger_.input(thread));
-    fills.at(thread) = {records, input.room};
+    fills_.at(thread) = {fills_.at(thread).records + records, input.room};
     const std::size_t grown = records > input.room / 2 ? std::min(2 * input.room, kLongestBacklog) : 0;
     input.make_room(std::max(room_for(thread), grown));
   }
-  merger_.release(*this, is_last);
-  pace_.note(std::span(fills).first(inputs_.size()));
 }
 
+// All that a stalled lane has held back comes at once, and may take longer to write than the queues take to fill.
 void NodeLog::write(const evidence::Record& record) {
+  if (++written_ >= kRecordsBetweenLooks && !merger_.is_full()) empty_queues();
   for (const auto& sink : sinks_) sink->write(record);
   told_until_ = record.at;
   tell(record);

@@ -1,6 +1,7 @@
 // Takes a native node's records off its threads, and there tells people what changed and passes them on to be written.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <boost/lockfree/spsc_queue.hpp>
 #include <list>
@@ -64,6 +65,7 @@ class NodeLog final : private evidence::Sink {
   std::string stream_name(StreamId stream);
   std::size_t room_for(std::size_t thread) const;
   void drain(bool is_last);
+  void empty_queues();
   void tell(const evidence::Record& record);
   void tell_start(const evidence::RouteStarted& route);
   void tell_clock(const timing::ClockStatus& status);
@@ -79,6 +81,8 @@ class NodeLog final : private evidence::Sink {
   std::size_t room_to_send_;
   std::deque<Input> inputs_;
   DrainPace pace_;
+  std::array<DrainPace::Fill, kMostThreads> fills_{};  ///< in this drain
+  std::size_t written_ = 0;  ///< records, since the queues were last emptied
   evidence::RecordMerger merger_;
   bool starts_on_backup_ = false;  ///< the next route to start
   std::optional<timing::ClockStatus> clock_;

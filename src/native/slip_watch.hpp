@@ -34,7 +34,7 @@ class SlipWatch {
     elapsed_ += span;
     if (++periods_ <= 0) return {};
     least_ = periods_ == 1 ? lag : std::min(least_, lag);
-    if (periods_ < kFewestPeriods || elapsed_ < kWindowEnds[window_]) return {};
+    if (periods_ < kFewestPeriods[window_] || elapsed_ < kWindowEnds[window_]) return {};
     periods_ = 0;
     ++window_;
     if (least_ > kMostSlid) return {least_, true};
@@ -44,7 +44,9 @@ class SlipWatch {
 
  private:
   static constexpr std::array kWindowEnds{0.0, 0.05, 0.25};
-  static constexpr int kFewestPeriods = 3;
+
+  /// On a busy host, the earliest of only a few long periods is itself samples late.
+  static constexpr std::array kFewestPeriods{3, 3, 28};
 
   /// The late period, and the one that a server then hurries, which would pass for the earliest.
   static constexpr int kIgnoredPeriods = 2;

@@ -56,9 +56,10 @@ class StallingCard {
     if (is_on_word_clock) bridge.expect_word_clock();
   }
 
-  /// Each period is noticed up to 60 µs late.
+  /// Each period is noticed up to 60 µs late. On a busy host that is 125 µs on average, with a long tail.
   void run(Duration length) {
-    for (const double end = next_ + samples_of(length); next_ < end;) run_period(next_ + random_.uniform(0, 3));
+    for (const double end = next_ + samples_of(length); next_ < end;)
+      run_period(next_ + (is_host_busy ? -6 * std::log1p(-random_.uniform(0, 1)) : random_.uniform(0, 3)));
   }
 
   /// The next period comes so late. The server tells of the xrun only after that period. Returns how many frames
@@ -81,6 +82,7 @@ class StallingCard {
   Sound played;
   Sound delivered;
   bool has_changed_a_delivered_sample = false;
+  bool is_host_busy = false;
 
  private:
   static double samples_of(Duration span) { return seconds(span) * media::kSampleRate; }
@@ -160,6 +162,24 @@ TEST(ACardThatHasStalled, SaysThatItMayBeOutOfStepForAsLongAsItIs) {
       ASSERT_NEAR(card.output_lateness(), 0, 2) << period;
     }
     EXPECT_FALSE(card.bridge.may_be_out_of_step());
+  }
+}
+
+TEST(ACardWithLongPeriodsOnABusyHost, IsWithinTwoSamplesWheneverItIsUnmarked) {
+  for (const std::size_t period : {512, 1024, 2048}) {
+    StallingCard card(period, false, period);
+    card.is_host_busy = true;
+    card.run(20s);
+    double worst = 0;
+    for (int stall = 0; stall < 60; ++stall) {
+      card.stall(50ms, stall % 2 == 0 ? Recovery::restarts : Recovery::hurries, 100us);
+      for (int each = 0; each < 90; ++each) {
+        card.run(1ms);
+        if (!card.bridge.may_be_out_of_step()) worst = std::max(worst, std::abs(card.output_lateness()));
+      }
+      ASSERT_FALSE(card.bridge.may_be_out_of_step()) << period;
+    }
+    EXPECT_LT(worst, 2) << period;
   }
 }
 

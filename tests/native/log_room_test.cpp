@@ -42,5 +42,43 @@ TEST(NodeLog, HoldsALatencysRecordsAfterTheLatencyIsRaised) {
   EXPECT_EQ(records, 1 + kBacklog);
 }
 
+/// A lane that goes on writing, at half the speed at which this sink takes records.
+struct BusyLaneSink : evidence::Sink {
+  BusyLaneSink(std::size_t& count, std::size_t to_write) : records(count), left(to_write) {}
+
+  void write(const evidence::Record& record) override {
+    records += std::holds_alternative<evidence::Renumbered>(record.fact);
+    if (left == 0 || (is_odd = !is_odd)) return;
+    lane->write({TrueTime{3}, evidence::Renumbered{}});
+    if (--left == 0) has_written_all.count_down();
+  }
+
+  std::size_t& records;
+  std::size_t left;
+  bool is_odd = false;
+  evidence::Sink* lane = nullptr;
+  std::latch has_written_all{1};
+};
+
+TEST(NodeLog, GoesOnEmptyingItsQueuesWhileItWritesWhatAStalledLaneHeldBack) {
+  constexpr std::size_t kHeldBack = 16'000;
+  constexpr std::size_t kMeanwhile = 7'000;  ///< control's queue holds under a third of these
+  show::Show show;
+  show.latency = 4ms;
+  show.nodes.emplace_back().outputs = 2;
+  std::size_t records = 0;
+  {
+    std::vector<std::unique_ptr<evidence::Sink>> sinks;
+    auto& sink = static_cast<BusyLaneSink&>(*sinks.emplace_back(std::make_unique<BusyLaneSink>(records, kMeanwhile)));
+    NodeLog log(show, 0, 3, std::move(sinks));
+    sink.lane = &log.input(0);
+    log.input(1).write(evidence::progress_mark(TrueTime{1}));
+    for (std::size_t each = 0; each < kHeldBack; ++each) log.input(2).write({TrueTime{2}, evidence::Renumbered{}});
+    log.input(1).write(evidence::progress_mark(TrueTime::never()));
+    sink.has_written_all.wait();
+  }
+  EXPECT_EQ(records, kHeldBack + kMeanwhile);
+}
+
 }  // namespace
 }  // namespace corvane::native
