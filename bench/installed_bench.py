@@ -25,6 +25,8 @@ Figures = dict[str, float]
 class RootHall(Hall):
     """Without a user namespace, in which nothing may have real-time priority. No program in it may set the clock."""
 
+    cuts_bursts = False
+
     def __init__(self, folder: Path, cleanup: contextlib.ExitStack) -> None:
         self.folder, self.cleanup, self.programs, self.spaces = folder, cleanup, 0, ("--net",)
         self.pace = Pace(100, strict=True)
@@ -33,6 +35,16 @@ class RootHall(Hall):
         self.run("sysctl", "-qe", "net.bridge.bridge-nf-call-iptables=0")
         self.add_bridges()
         self.ip(*(f"link set dev {leg} type bridge mcast_querier {on}" for leg in LEGS for on in (0, 1)))
+
+    def add_machine(self, name: str, number: int) -> Machine:  # type: ignore[override]
+        machine = super().add_machine(name, number)
+        if self.cuts_bursts:
+            machine.ip(*(f"link set dev {leg} gso_max_segs 1" for leg in LEGS))
+        return machine
+
+    def profile(self, file: str | None, programs: list[Program], seconds: float) -> None:
+        if file:
+            self.start("perf", "record", "-qg", "-e", "cpu-clock", "-p", ",".join(str(it.process.pid) for it in programs), "-o", file, "sleep", seconds)
 
     def keep_cores_awake(self) -> None:
         """A core that halts wakes late, which a dummy card would show as xruns."""
@@ -60,7 +72,11 @@ def begin(parser: argparse.ArgumentParser) -> tuple[argparse.Namespace, dict[str
     parser.add_argument("--runs", type=int, default=1)
     parser.add_argument("--seconds", type=int, default=10, help="of each measurement")
     parser.add_argument("--logs", type=Path, metavar="FOLDER", help="keep the last run's logs there")
+    parser.add_argument("--threads", action="store_true", help="print each thread's share of a core, and its wake-ups a second")
+    parser.add_argument("--cut", action="store_true", help="the kernel cuts each burst into packets, as for a card with no UDP segmentation")
+    parser.add_argument("--perf", metavar="FILE", help="record a profile there")
     options = parser.parse_args()
+    RootHall.cuts_bursts = options.cut
     if os.geteuid() != 0:
         parser.error("it needs root, for real-time priority")
     if not os.environ.get("HAS_OWN_SHM"):
@@ -94,6 +110,26 @@ def read_meter(meter: Program) -> list[Figures]:
 def seconds_run(program: Program) -> float:
     assert program.process.poll() is None, program.log.read_text()[-500:]
     return sum(int(file.read_text().split()[0]) for file in Path(f"/proc/{program.process.pid}/task").glob("*/schedstat")) / 1e9
+
+
+def thread_counts(program: Program) -> dict[str, tuple[float, int]]:
+    """Seconds run and times woken, for each kind of thread. A device's main thread is its first lane."""
+    counts: dict[str, tuple[float, int]] = {}
+    for task in Path(f"/proc/{program.process.pid}/task").iterdir():
+        ran, _, slices = map(int, (task / "schedstat").read_text().split())
+        is_main = int(task.name) == program.process.pid
+        name = "main" if is_main else (task / "comm").read_text().strip()
+        if name not in ("main", "standby", "control"):
+            name = "card" if os.sched_getparam(int(task.name)).sched_priority >= 60 else "rest"
+        before = counts.get(name, (0, 0))
+        counts[name] = before[0] + ran / 1e9, before[1] + slices
+    return counts
+
+
+def thread_shares(before: dict[str, tuple[float, int]], program: Program, seconds: float) -> str:
+    """Such as `main 3.1/750`: % of a core, and wake-ups a second."""
+    now = thread_counts(program)
+    return " ".join(f"{name} {(now[name][0] - ran) / seconds * 100:.1f}/{(now[name][1] - woken) / seconds:.0f}" for name, (ran, woken) in before.items())
 
 
 def seconds_withheld() -> float:

@@ -114,7 +114,7 @@ void MediaLane::serve() {
 /// Media is never left waiting as a sound card's period is about to begin.
 LocalTime MediaLane::end_of_rest() const {
   const LocalTime wanted = pacer_.rest_ends(now());
-  if (sound_card_ == nullptr || wanted == LocalTime::never()) return wanted;
+  if (sound_card_ == nullptr || wanted == LocalTime::never() || pacer_.follows_card()) return wanted;
   const Duration left = sound_card_->next_period() - kBeforePeriod - witness_.now();
   return left > 0ns ? std::min(wanted, now() + left) : LocalTime::never();
 }
@@ -175,12 +175,18 @@ void MediaLane::take_turn(bool has_rested) {
   has_unrun_batch_ = false;
   begin_batch();
   run_task();
-  pacer_.note({now(), all.packets, !all.full, has_rested, task_->take_least_margin(), millisecond_began()});
+  pacer_.note({now(), all.packets, !all.full, has_rested, task_->take_least_margin(), millisecond_began(), card()});
   if (is_standby_ && all.full) due_ = now();
   records_.mark_progress(witness_.now());
   if (sound_card_) sound_card_->set_time(tick());
   if (ports_ && !is_standby_) ports_->set_time(tick());
   if (records_.observer() != nullptr) records_.observer()->end_turn();
+}
+
+Pacer::Card MediaLane::card() const {
+  const Duration lead = sound_card_ != nullptr ? sound_card_->sound_system().output : 0ns;
+  if (lead <= 0ns) return {};
+  return {sound_card_->period_time(), lead, now() + (sound_card_->next_period() - kBeforePeriod - witness_.now())};
 }
 
 LocalTime MediaLane::millisecond_began() {

@@ -79,6 +79,7 @@ class MediaLane final : public platform::MediaThread,
   void stand_by();
   bool is_first_lane_overdue();
   [[gnu::noinline]] void take_turn(bool has_rested);
+  Pacer::Card card() const;
   LocalTime millisecond_began();
   void run_task();
   LocalTime now() const { return crystal_.read(witness_.now()); }

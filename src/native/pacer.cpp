@@ -1,5 +1,6 @@
 #include "native/pacer.hpp"
 
+#include "base/ids.hpp"
 #include "platform/lane_schedule.hpp"
 
 namespace corvane::native {
@@ -26,15 +27,40 @@ void Pacer::set_latency(Duration latency) {
   tick_ = takes_longest ? longest : std::min<Duration>(latency / 16, is_leisurely_ ? longest : 2ms);
 }
 
-// A rest that gathers nothing is the last, since the packets that it missed may come with no time to spare.
-void Pacer::note_at_leisure(const Turn& turn) {
+void Pacer::note(const Turn& turn) {
+  if (is_leisurely_) return note_at_leisure(turn);
+  if (turn.card.period >= kShortestRest) {
+    const Duration margin = note_margin(turn);
+    const bool has_room = margin != Duration::max() && margin - turn.card.lead >= 2 * turn.card.period;
+    resting_ &= std::exchange(follows_card_, has_room) == has_room;
+  } else {
+    follows_card_ = false;
+  }
+  follows_card_ ? note_by_card(turn) : note_in_haste(turn);
+}
+
+/// Returns the least of late.
+Duration Pacer::note_margin(const Turn& turn) {
   if (turn.packets > 0) last_packet_ = turn.now;
   if (turn.now >= window_ends_) {
     earlier_margin_ = std::exchange(least_margin_, Duration::max());
     window_ends_ = turn.now + kMarginWindow;
   }
   least_margin_ = std::min(least_margin_, turn.least_margin);
-  const Duration rest = std::min({tick_, least_margin_ / 2, earlier_margin_ / 2});
+  return std::min(least_margin_, earlier_margin_);
+}
+
+// A packet is of no use before the card's next period, so one look before each takes next to nothing from the latency.
+void Pacer::note_by_card(const Turn& turn) {
+  if (resting_ && turn.now < tick_ends_ && turn.is_drained) return;
+  const Card& card = turn.card;
+  tick_ends_ = card.last_call > turn.now + platform::kOverdue ? card.last_call : card.last_call + card.period;
+  resting_ = turn.is_drained && turn.packets > 0;
+}
+
+// A rest that gathers nothing is the last, since the packets that it missed may come with no time to spare.
+void Pacer::note_at_leisure(const Turn& turn) {
+  const Duration rest = std::min(tick_, note_margin(turn) / 2);
   resting_ = turn.is_drained && rest >= kShortestRest && turn.now - last_packet_ < rest * 3 / 4;
   tick_ends_ = platform::on_grid(turn.millisecond_began + kWakePhase, 1ms, turn.now + rest, turn.now);
 }
@@ -53,10 +79,12 @@ void Pacer::note_in_haste(const Turn& turn) {
   if (expects_bursts && packets == 0) return;
   if (turn.now >= tick_ends_) {
     tick_ends_ = turn.now + tick_;
-    packets_ = 0;
+    packets_ = turns_ = 0;
   }
   packets_ += packets;
-  resting_ = turn.is_drained && (packets_ >= kBusy || has_gathered_);
+  // A burst that comes whole on each leg leaves nothing for a rest to gather.
+  const bool is_busy = expects_bursts && turn.card.period > 0ns ? ++turns_ > kLegs.size() : packets_ >= kBusy;
+  resting_ = turn.is_drained && (is_busy || has_gathered_);
 }
 
 }  // namespace corvane::native

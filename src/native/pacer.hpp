@@ -26,7 +26,17 @@ class Pacer {
   void set_latency(Duration latency);
 
   /// Whether packets have time to spare for its rests.
-  bool is_leisurely() const { return is_leisurely_; }
+  bool is_leisurely() const { return is_leisurely_ || follows_card_; }
+
+  /// Whether each rest ends just before a sound card's period.
+  bool follows_card() const { return follows_card_; }
+
+  /// All zero if there is no card, or if it has yet to say.
+  struct Card {
+    Duration period{};
+    Duration lead{};      ///< how long before its time a sample can be taken
+    LocalTime last_call;  ///< for playing what one of the next periods needs
+  };
 
   /// What one turn found.
   struct Turn {
@@ -36,18 +46,22 @@ class Pacer {
     bool has_rested = false;                  ///< before the turn, and not watched for media
     Duration least_margin = Duration::max();  ///< from a played packet's arrival until it fires
     LocalTime millisecond_began{};            ///< of show time
+    Card card{};
   };
-  void note(const Turn& turn) { is_leisurely_ ? note_at_leisure(turn) : note_in_haste(turn); }
+  void note(const Turn& turn);
 
   /// Until when media is to be left where it is. Never, if it is to be watched for now.
   LocalTime rest_ends(LocalTime now) const { return resting_ && now < tick_ends_ ? tick_ends_ : LocalTime::never(); }
 
  private:
+  Duration note_margin(const Turn& turn);
   void note_at_leisure(const Turn& turn);
+  void note_by_card(const Turn& turn);
   void note_in_haste(const Turn& turn);
 
   Reader reader_;
   bool is_leisurely_ = false;
+  bool follows_card_ = false;
   Duration tick_{};
   LocalTime tick_ends_;
   bool resting_ = false;
@@ -60,6 +74,7 @@ class Pacer {
 
   // In haste.
   std::size_t packets_ = 0;  ///< in this tick
+  std::size_t turns_ = 0;    ///< that found those
   std::size_t packets_in_rest_ = 0;
   bool has_gathered_ = false;
 };

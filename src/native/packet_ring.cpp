@@ -134,11 +134,19 @@ std::size_t PacketRing::waiting(std::size_t most) const {
 }
 
 // The kernel queues a whole copy of a frame that is too long for the ring.
-MutableBytes PacketRing::read_long_frame(std::size_t most) {
-  iovec span{long_frame_.data(), most};
+std::size_t PacketRing::read_queued(std::span<mmsghdr> messages) const {
+  const auto read = [&] {
+    return recvmmsg(number(), messages.data(), static_cast<unsigned>(messages.size()), 0, nullptr);
+  };
+  const int count = read();
+  return std::max(count < 0 ? read() : count,
+                  0);  // the first call may only have said that the interface once went down
+}
+
+MutableBytes PacketRing::read_long_frame() {
+  iovec span{long_frame_.data(), kLongestFrame};
   mmsghdr message{{.msg_iov = &span, .msg_iovlen = 1}};
-  if (recvmmsg(number(), &message, 1, 0, nullptr) < 0 && recvmmsg(number(), &message, 1, 0, nullptr) < 0)
-    return {};  // the first call may only have reported that the interface once went down
+  if (read_queued({&message, 1}) == 0) return {};
   return MutableBytes(long_frame_).first(message.msg_len).subspan(kVirtioHeaderBytes);
 }
 
@@ -148,8 +156,8 @@ PacketRing::Entry PacketRing::at(std::size_t ahead) {
   }
   tpacket2_hdr& header = frame(ahead);
   auto* start = reinterpret_cast<std::uint8_t*>(&header);
-  const MutableBytes bytes = header.tp_status & TP_STATUS_COPY ? read_long_frame(kLongestFrame)
-                                                               : MutableBytes(start + header.tp_mac, header.tp_snaplen);
+  const MutableBytes bytes =
+      header.tp_status & TP_STATUS_COPY ? read_long_frame() : MutableBytes(start + header.tp_mac, header.tp_snaplen);
   std::uint16_t segment_bytes = 0;
   std::memcpy(&segment_bytes, start + header.tp_mac - kVirtioHeaderBytes + kSegmentBytesAt, sizeof segment_bytes);
   // The card has checked it, or it never met a card and is unfinished. Zero means that there is none to check.
@@ -179,9 +187,17 @@ std::int64_t PacketRing::stamp(std::size_t ahead) const {
 }
 
 void PacketRing::drop_before(std::int64_t until) {
+  std::size_t long_frames = 0;
   for (; waiting(1) > 0 && stamp(0) < until; pop()) {
     __builtin_prefetch(&frame(kLookAhead));
-    if (frame(0).tp_status & TP_STATUS_COPY) read_long_frame(kVirtioHeaderBytes);
+    long_frames += (frame(0).tp_status & TP_STATUS_COPY) != 0;
+  }
+  while (long_frames > 0) {
+    iovec span{long_frame_.data(), kVirtioHeaderBytes};
+    std::array<mmsghdr, 16> messages;
+    messages.fill({{.msg_iov = &span, .msg_iovlen = 1}});
+    const std::size_t read = read_queued(std::span(messages).first(std::min(long_frames, messages.size())));
+    long_frames -= std::max<std::size_t>(read, 1);
   }
 }
 

@@ -64,7 +64,8 @@ class PacketRing {
     void operator()(std::uint8_t* memory) const;
   };
 
-  MutableBytes read_long_frame(std::size_t most);
+  std::size_t read_queued(std::span<mmsghdr> messages) const;
+  MutableBytes read_long_frame();
   tpacket2_hdr& frame(std::size_t ahead) const;
 
   Descriptor socket_;

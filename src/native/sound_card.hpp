@@ -77,6 +77,7 @@ class SoundCard {
   std::string description() const;
 
   TrueTime next_period() const { return bridge_.next_period(); }
+  Duration period_time() const { return bridge_.period_time(); }
   bool may_be_out_of_step() const { return bridge_.may_be_out_of_step(); }
 
   media::SampleTime set_muted(bool muted, media::SampleTime from) {

@@ -118,7 +118,10 @@ LocalTime MediaEngine::run() {
   const media::MediaClock& clock = player_.clock();
   ShowTime due = ShowTime::never();
   if (clock.is_set()) {
-    for (const auto& sending : senders_) due = std::min(due, send_due(*sending, clock.now()));
+    for (const auto& running : senders_) {
+      due = std::min(due, send_due(*running, clock.now()));
+      batch_.end_period();
+    }
     batch_.flush();
   }
   due = std::min(due, player_.run());
@@ -136,6 +139,7 @@ ShowTime MediaEngine::send_due(Running& running, ShowTime now) {
   const Duration delay = capture_delay - head_start;
   sender.allow_for(head_start);
   // Only a sound card or a program has a delay.
+  if (capture_delay > 0ns && !sender.packetiser().cadence().is_video()) batch_.begin_period();
   if (capture_delay > 0ns)
     sender.note_source(converters_.missing_channels(sender.stream()), converters_.written_until(sender.stream()));
   const auto next_due = [&] {

@@ -14,6 +14,7 @@ bool SendBatch::send(const Sending& sending, media::PacketNumber packet, const m
   if (meter != nullptr) [[unlikely]]
     meter->measure_input(blank.content);
   senders_[captured_.size()] = &sending;
+  are_of_periods_[captured_.size()] = is_in_period_;
   captured_.push_back({buffer.first(blank.packet.size()), sender.packetiser().cadence().stamp(packet)});
   if (captured_.size() == media::kTagBatch || sender.tag_keys().count == 0) pass_on();
   return true;
@@ -24,7 +25,9 @@ void SendBatch::pass_on() {
     media::write_tags(keys, {captured_.data(), captured_.size()});
   for (std::size_t each = 0; each < captured_.size(); ++each) {
     const Sending& sending = *senders_[each];
-    const bool is_of_a_burst = sending.goes_in_bursts();
+    const bool has_neighbour = std::exchange(last_passed_, &sending) == &sending ||
+                               (each + 1 < captured_.size() && senders_[each + 1] == &sending);
+    const bool is_of_a_burst = sending.goes_in_bursts() || (are_of_periods_[each] && has_neighbour);
     for (const Leg leg : kLegs) {
       const wire::Endpoint group = sending.sender.stream().flows[leg].group;
       const wire::Datagram datagram{
@@ -39,6 +42,7 @@ void SendBatch::flush() {
   if (waiting_.empty() && captured_.empty()) return;
   if (!captured_.empty()) pass_on();
   platform_.flush();
+  last_passed_ = nullptr;
   for (const auto& [progress, next] : waiting_) {
     if (progress != nullptr) progress->raise_to(next);
   }

@@ -50,9 +50,14 @@ class SendBatch {
   /// `packet` has been sent or left out. `progress` may be null, and must last until flush().
   void add(const SendProgress& progress, media::PacketNumber packet) {
     waiting_.emplace_back(progress ? &progress->next : nullptr, packet + 1);
-    if (waiting_.size() < kMostPackets) return;
-    flush();
-    if (progress) last_full_.set(platform_.converters().read_clock().value_or(ShowTime{}));
+    if (waiting_.size() == kMostPackets) flush_while_busy();
+  }
+
+  /// Around what is due of a stream that comes a period at a time. Those packets cross the kernel as one message.
+  void begin_period() { is_in_period_ = true; }
+  void end_period() {
+    // So that the next stream's period is not cut in two.
+    if (std::exchange(is_in_period_, false) && waiting_.size() >= kMostPackets / 2) flush_while_busy();
   }
 
   void flush();
@@ -60,11 +65,20 @@ class SendBatch {
  private:
   static constexpr std::size_t kMostPackets = 16;
 
+  void flush_while_busy() {
+    const bool has_standby = waiting_.back().first != nullptr;
+    flush();
+    if (has_standby) last_full_.set(platform_.converters().read_clock().value_or(ShowTime{}));
+  }
+
   void pass_on();
 
   platform::MediaPlatform& platform_;
   boost::container::static_vector<media::Untagged, media::kTagBatch> captured_;
   std::array<const Sending*, media::kTagBatch> senders_{};
+  std::array<bool, media::kTagBatch> are_of_periods_{};
+  bool is_in_period_ = false;
+  const Sending* last_passed_ = nullptr;  ///< since the last flush()
   Relaxed<ShowTime> last_full_;
   boost::container::static_vector<std::pair<Shared<media::PacketNumber>*, media::PacketNumber>, kMostPackets> waiting_;
   std::array<std::array<std::uint8_t, wire::kMaxDatagramPayload>, media::kTagBatch> buffers_;

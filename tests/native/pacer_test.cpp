@@ -45,6 +45,32 @@ TEST(APacerWhoseRestGatheredABurst, RestsFromTheNextPacketUntilTheBurstsEnd) {
   EXPECT_EQ(pacer.rest_ends(start + 4ms), LocalTime::never()) << "that rest gathered too few";
 }
 
+TEST(APacerWhoseCardsBurstsComeWhole, TakesNoRestThatWouldGatherNothing) {
+  Pacer pacer(5ms, Pacer::Reader::sound_card);
+  const auto note = [&](LocalTime now, std::size_t packets) {
+    pacer.note({.now = now, .packets = packets, .least_margin = 3500us, .card = {1333us, 3ms, now + 1ms}});
+    return pacer.rest_ends(now);
+  };
+  EXPECT_EQ(note(kNow, 11), LocalTime::never());
+  EXPECT_EQ(note(kNow + 20us, 11), LocalTime::never());
+  EXPECT_EQ(note(kNow + 1333us, 2), LocalTime::never());
+  EXPECT_EQ(note(kNow + 1343us, 2), LocalTime::never());
+  EXPECT_NE(note(kNow + 1353us, 2), LocalTime::never()) << "this burst comes packet by packet";
+}
+
+TEST(APacerWhoseCardHasTwoPeriodsToSpare, LooksOnceBeforeEachPeriodUntilAPacketComesWithLess) {
+  Pacer pacer(12ms, Pacer::Reader::sound_card);
+  const auto note = [&](LocalTime now, std::size_t packets, Duration margin, LocalTime last_call) {
+    pacer.note({.now = now, .packets = packets, .least_margin = margin, .card = {2ms, 3ms, last_call}});
+    return pacer.rest_ends(now);
+  };
+  EXPECT_EQ(note(kNow, 16, 7ms, kNow + 900us), kNow + 900us);
+  EXPECT_EQ(note(kNow + 500us, 0, Duration::max(), kNow + 900us), kNow + 900us) << "a turn for its inputs";
+  EXPECT_EQ(note(kNow + 950us, 16, 7ms, kNow + 900us), kNow + 2900us);
+  EXPECT_EQ(note(kNow + 2950us, 0, Duration::max(), kNow + 2900us), LocalTime::never()) << "its sender has stalled";
+  EXPECT_EQ(note(kNow + 3500us, 1, 6900us, kNow + 4900us), LocalTime::never());
+}
+
 TEST(APacerWithLatencyToSpare, RestsForAThirdOfItAgainAndAgainUntilARestGathersNothing) {
   Pacer pacer(10ms, Pacer::Reader::none);
   pacer.note({kNow, 1});
