@@ -82,7 +82,7 @@ class NodeLog final : private evidence::Sink {
   std::deque<Input> inputs_;
   DrainPace pace_;
   std::array<DrainPace::Fill, kMostThreads> fills_{};  ///< in this drain
-  std::size_t written_ = 0;  ///< records, since the queues were last emptied
+  std::size_t written_ = 0;                            ///< records, since the queues were last emptied
   evidence::RecordMerger merger_;
   bool starts_on_backup_ = false;  ///< the next route to start
   std::optional<timing::ClockStatus> clock_;
