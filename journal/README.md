@@ -37,7 +37,8 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [sending](sending.md) | Batches through a packet socket, and GSO for large pictures. Why not AF_XDP, and why a small device stays dear. |
 | [media-engine](media-engine.md) | Control compiles each patch into small steps, and the engine chooses its stamp. |
 | [two-lanes](two-lanes.md) | The second lane keeps no history, and claims a block only after writing it. |
-| [cheap-nodes](cheap-nodes.md) | A leg is an interface under the runtime. A node costs what its wake-ups cost, so lanes rest. A watchdog for the standby lost. |
+| [cheap-nodes](cheap-nodes.md) | A leg is an interface under the runtime. A node costs what its wake-ups cost, so lanes rest. |
+| [cheap-turns](cheap-turns.md) | A lane asks for its memory as it wakes, and its switches wake the standby. The roofline, and what is left above it. |
 | [backup-source](backup-source.md) | Both sources go to the converter as they come, and the selected one overwrites the other. |
 | [small-gig](small-gig.md) | A device leads with its own clock, and a controller shares its process and its port. |
 | [multicast](multicast.md) | A stream stops only when a fresh challenge is answered "no". |

@@ -66,7 +66,7 @@ The last was built, and **lost**. Both builds ran at once, with 108 devices on e
 | 4 | 229; 180 | 1.80; 2.10% | 62,674; 104,156 | 30.9; 35.1 |
 
 It saves about a ninth of a device, but it had more gaps and a longer tail in all four. Why was not traced: the wait of an eighth of the latency, a switch's late turn and
-a colder standby may each add to it. It was never run on a quiet host, where it may yet win. The patch is in [experiments](../experiments/standby-watchdog/).
+a colder standby may each add to it. It [won later](cheap-turns.md), with a shorter wait.
 
 ## What did not work
 

@@ -18,6 +18,12 @@ class SharedCrystal final : public native::Crystal {
 
   LocalTime read(TrueTime at) const override;
   TrueTime when(LocalTime reading) const override;
+  void forecast(Forecast& forecast) const override {
+    Crystal::forecast(forecast);
+    forecast.will_read(&last_);
+    forecast.will_read(&samples_[(last_.load(std::memory_order_relaxed) + kSamples - 2) % kSamples],
+                       3 * sizeof(LocalTime));
+  }
 
   /// Control calls this in each turn. A lane then takes the lock only if control has not run for 67 ms.
   void look_ahead(TrueTime now) const { std::ignore = read(now + kStep); }

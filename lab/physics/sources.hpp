@@ -37,6 +37,14 @@ class Sources final : public recording::KnownContent {
   void render(StreamId stream, const media::Format& format, media::PacketNumber packet, media::SampleTime stamp,
               MutableBytes content) const override;
 
+  void forecast(Forecast& forecast, StreamId stream) const override {
+    if (stream >= count()) return;
+    forecast.will_use(*this, kCacheLineBytes);
+    forecast.will_read(&kind_of_[stream]);
+    forecast.will_read(&kind(stream).source);
+    forecast.will_use(*kind(stream).source);
+  }
+
  private:
   explicit Sources(const show::Show& show) : numbers_(show) {}
 

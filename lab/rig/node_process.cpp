@@ -261,7 +261,7 @@ class Life final : physics::Surroundings, FrameSink {
     forecast.will_write(&vitals_);
     cues_.foresee_reading(forecast, 0);
     clock_.foresee(forecast);
-    forecast.will_run_code();
+    foresee_code(forecast);
     cables_->foresee(forecast, !only_listens_);
     evidence_.foresee(forecast);
     forecast.will_read(&briefing_.seat);

@@ -1,24 +1,12 @@
-// Evidence through a ring, where each record takes only the bytes of its own kind of fact.
+// Evidence between the laboratory's processes. A record that finds no room fails the run.
 #pragma once
 
-#include "evidence/records.hpp"
+#include "evidence/record_ring.hpp"
 #include "rig/ring.hpp"
 
 namespace corvane::rig {
 
-/// Safe in real time. A record that finds no room is counted by the ring, and fails the run.
-class RecordWriter final : public evidence::Sink {
- public:
-  explicit RecordWriter(Ring ring) : ring_(ring) {}
-
-  void write(const evidence::Record& record) override;
-  void foresee(Forecast& forecast) const { ring_.foresee_writing(forecast, 0); }
-
- private:
-  Ring ring_;
-};
-
-/// Empties `ring` into `sink`.
-void read_records(Ring ring, evidence::Sink& sink);
+using evidence::read_records;
+using evidence::RecordWriter;
 
 }  // namespace corvane::rig

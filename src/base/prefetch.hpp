@@ -17,6 +17,15 @@ inline constexpr std::size_t kCacheLineBytes = 64;
   if (bytes > 0) __builtin_prefetch(first + bytes - 1);
 }
 
+/// The compiler may drop a loop that has nothing in it but its own built-in.
+[[gnu::always_inline]] inline void prefetch_to_read(const void* line) {
+#if defined(__x86_64__)
+  asm volatile("prefetcht0 (%0)" : : "r"(line));
+#else
+  __builtin_prefetch(line);
+#endif
+}
+
 /// Takes the line from any other core that has it. The compiler's built-in would ask only for a shared copy.
 [[gnu::always_inline]] inline void prefetch_to_write(const void* line) {
 #if defined(__x86_64__)

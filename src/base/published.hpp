@@ -32,6 +32,9 @@ class Published {
   /// For the reader. Valid until its next update().
   const T& get() const { return slots_[front_]; }
 
+  /// What update() reads, for a Forecast.
+  const void* news() const { return &middle_; }
+
  private:
   static constexpr std::uint8_t kSlot = 3;
   static constexpr std::uint8_t kUnread = 4;

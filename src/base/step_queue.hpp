@@ -7,6 +7,7 @@
 #include <memory>
 #include <utility>
 
+#include "base/forecast.hpp"
 #include "base/shared.hpp"
 
 namespace corvane {
@@ -48,6 +49,8 @@ class StepQueue {
   // For the runner. Safe in real time.
 
   bool has_work() const { return last_run_->next.load(std::memory_order_relaxed) != nullptr; }
+
+  void forecast(Forecast& forecast) const { forecast.will_read(&last_run_->next); }
 
   /// Carries out at most `most` steps.
   void run(std::size_t most = SIZE_MAX) {

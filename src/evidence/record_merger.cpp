@@ -1,12 +1,15 @@
 #include "evidence/record_merger.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace corvane::evidence {
 namespace {
 
 /// A thread that hangs must not fill the memory with the others' records. Its own are then dated late, or left out.
 constexpr std::size_t kMostHeld = 1 << 20;
+
+constexpr std::size_t kKeptRoom = 256;
 
 }  // namespace
 
@@ -15,17 +18,27 @@ void RecordMerger::Thread::write(const Record& record) {
   if (record.at != TrueTime::never()) held.push_back(record);
 }
 
+// The room of a long stall is given back.
+void RecordMerger::Thread::drop_released() {
+  if (released < waiting()) return;
+  const bool is_too_big = held.capacity() > kKeptRoom + 8 * held.size();
+  held.erase(held.begin(), held.begin() + static_cast<std::ptrdiff_t>(std::exchange(released, 0)));
+  if (is_too_big) held.shrink_to_fit();
+}
+
 bool RecordMerger::is_full() const {
-  return std::ranges::any_of(threads_, [](const Thread& it) { return it.held.size() > kMostHeld; });
+  return std::ranges::any_of(threads_, [](const Thread& it) { return it.waiting() > kMostHeld; });
 }
 
 void RecordMerger::release(Sink& sink, bool all) {
   const TrueTime until = all ? TrueTime::never() : std::ranges::min_element(threads_, {}, &Thread::reached)->reached;
-  const auto first_time = [](const Thread& it) { return it.held.empty() ? TrueTime::never() : it.held.front().at; };
+  const auto first_time = [](const Thread& it) {
+    return it.waiting() == 0 ? TrueTime::never() : it.held[it.released].at;
+  };
   for (;;) {
     const auto thread = std::ranges::min_element(threads_, {}, first_time);
-    if (thread->held.empty() || (thread->held.front().at > until && !is_full())) break;
-    Record& record = thread->held.front();
+    if (thread->waiting() == 0 || (first_time(*thread) > until && !is_full())) break;
+    Record record = thread->held[thread->released++];  // the sink may write to the inputs
     const std::ptrdiff_t number = thread - threads_.begin();
     if (number == 2 && (std::holds_alternative<Played>(record.fact) || std::holds_alternative<Shown>(record.fact))) {
       played_by_standby_.push_back(record);
@@ -35,8 +48,9 @@ void RecordMerger::release(Sink& sink, bool all) {
     } else if (number == 1 || played_by_standby_.size() > kMostHeld) {
       pass_on_standbys(sink);
     }
-    thread->held.pop_front();
+    if (thread->released >= kMostHeld) thread->drop_released();
   }
+  for (Thread& thread : threads_) thread.drop_released();
   if (all) pass_on_standbys(sink);
 }
 

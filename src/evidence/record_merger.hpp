@@ -1,7 +1,6 @@
 // Puts the records of one node's threads into one order of time.
 #pragma once
 
-#include <deque>
 #include <vector>
 
 #include "evidence/records.hpp"
@@ -37,7 +36,11 @@ class RecordMerger {
   struct Thread final : Sink {
     void write(const Record& record) override;
 
-    std::deque<Record> held;
+    std::size_t waiting() const { return held.size() - released; }
+    void drop_released();
+
+    std::vector<Record> held;
+    std::size_t released = 0;  ///< of those
     TrueTime reached = TrueTime::never();
   };
 

@@ -15,6 +15,10 @@
 #include "show/fault.hpp"
 #include "timing/status.hpp"
 
+namespace corvane {
+class Forecast;
+}
+
 namespace corvane::evidence {
 
 // ---- Measured by a node's stand-ins
@@ -622,6 +626,9 @@ class Sink {
  public:
   virtual ~Sink() = default;
   virtual void write(const Record& record) = 0;
+
+  /// For a real-time thread whose next turn writes about so many records.
+  virtual void forecast(Forecast& /*forecast*/, std::size_t /*records*/) const {}
 };
 
 }  // namespace corvane::evidence

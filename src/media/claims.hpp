@@ -8,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/forecast.hpp"
 #include "base/shared.hpp"
 #include "media/route.hpp"
 
@@ -50,6 +51,11 @@ class Claims {
   /// The route's other source has played the packet's samples, whatever became of the packet itself.
   void cover(PacketNumber packet) {
     if (!claim(packet, Fate::played)) change(packet, Fate::missed, Fate::played);
+  }
+
+  void forecast(Forecast& forecast, PacketNumber packet) const {
+    forecast.will_use(*this);
+    forecast.will_read(&word_of(packet));
   }
 
   /// No packet before this can be remembered beside `packet`.

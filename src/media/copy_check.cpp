@@ -65,14 +65,16 @@ CORVANE_WIDE_VECTORS std::uint32_t digest_of(Bytes content) {
 
 }  // namespace
 
+std::uint32_t content_digest(Bytes content) { return digest_of(content); }
+
 CopyCheck::CopyCheck(const Cadence& cadence, Duration latency) : entries_(packets_to_remember(cadence, latency)) {}
 
-bool CopyCheck::agrees(Leg leg, PacketNumber packet, Bytes content, LocalTime arrived) {
+bool CopyCheck::agrees(Leg leg, PacketNumber packet, std::uint32_t digest, LocalTime arrived) {
   // A sender that restarts may use its packet numbers again, if it had been renumbered.
   if (arrived - std::exchange(last_copy_, arrived) > kSilence) salt_ += 0x9e37'79b9;
   const std::uint32_t key = static_cast<std::uint32_t>(packet) + salt_;
   Entry& entry = entries_[static_cast<std::size_t>(packet) & (entries_.size() - 1)];
-  const std::uint32_t digest = digest_of(content) | 1;
+  digest |= 1;
   if (entry.key != key) entry = {key};
   if (entry.digests[leg] == 0) entry.digests[leg] = digest;
   if (entry.digests[leg] != digest) {

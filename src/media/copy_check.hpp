@@ -6,11 +6,15 @@
 #include <vector>
 
 #include "base/bytes.hpp"
+#include "base/forecast.hpp"
 #include "base/ids.hpp"
 #include "base/time.hpp"
 #include "media/cadence.hpp"
 
 namespace corvane::media {
+
+/// For comparing copies within this process. `content` fits a datagram.
+std::uint32_t content_digest(Bytes content);
 
 /// When the two legs differ, nothing says which is right. But a leg that brings two different copies has a forger on
 /// it. Safe in real time, once it is made.
@@ -19,10 +23,14 @@ class CopyCheck {
   CopyCheck(const Cadence& cadence, Duration latency);
 
   /// False if an earlier copy of `packet` had other content.
-  bool agrees(Leg leg, PacketNumber packet, Bytes content, LocalTime arrived);
+  bool agrees(Leg leg, PacketNumber packet, std::uint32_t digest, LocalTime arrived);
 
   /// Whether `leg` has lately had a forger, while the other leg has had none and still brings packets.
   bool is_distrusted(Leg leg, LocalTime now, const PerLeg<std::optional<LocalTime>>& last_arrival) const;
+
+  void forecast(Forecast& forecast, PacketNumber packet) const {
+    forecast.will_read(&entries_[static_cast<std::size_t>(packet) & (entries_.size() - 1)], 2 * sizeof(Entry));
+  }
 
  private:
   struct Entry {

@@ -24,6 +24,9 @@ class GapSweeper {
   /// From the sample `from` on, the outputs do not fire what they have been given; or else they do again.
   void note_muted(bool muted, SampleTime from);
 
+  /// Whether the next turn is likely to sweep.
+  bool is_due_soon() const { return clock_.now() + 2 * rest_ >= next_round_; }
+
   bool is_in_round() const { return is_in_round_; }
 
   /// Whether some muting has yet to be reported.

@@ -47,6 +47,14 @@ class GroupSchedule {
     return packet >= previous_.from && packet < previous_.until ? &previous_ : nullptr;
   }
 
+  void forecast(Forecast& forecast, PacketNumber packet) const {
+    if (current_.group == nullptr) return;
+    const RouteGroup& group = *current_.group;
+    forecast.will_read(&group.members, &group.claims);
+    forecast.will_read(group.members.data(), group.members.size() * sizeof(RouteGroup::Member));
+    if (group.claims) group.claims->forecast(forecast, packet);
+  }
+
   void note_played(PacketNumber packet) { newest_ = std::max(newest_, packet); }
 
   /// That a group has played. Negative if there is none.

@@ -10,6 +10,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/forecast.hpp"
 #include "base/ids.hpp"
 #include "base/time.hpp"
 #include "media/cadence.hpp"
@@ -56,6 +57,13 @@ class Merge {
   void prefetch() const {
     __builtin_prefetch(&slots_[static_cast<std::size_t>(newest_ & mask_)]);
     __builtin_prefetch(&slots_[static_cast<std::size_t>((newest_ + 2) & mask_)]);
+  }
+
+  /// The slots from `first` to those of the next few packets.
+  void forecast(Forecast& forecast, PacketNumber first) const {
+    const auto from = static_cast<std::size_t>(first & mask_);
+    const auto count = static_cast<std::size_t>(std::clamp<PacketNumber>(newest_ - first, 0, 64) + 5);
+    forecast.will_read(&slots_[from], std::min(count, slots_.size() - from) * sizeof(Slot));
   }
 
   bool is_in_time(PacketNumber packet) const { return history_of(packet).in_time != 0; }

@@ -216,6 +216,16 @@ ShowTime MergedStream::sweep(ShowTime now) {
   return patience_ends;
 }
 
+void MergedStream::forecast(Forecast& forecast, bool sweeps) const {
+  if (playouts_.empty()) return;
+  merge_.forecast(forecast, sweeps ? std::min(playouts_.front().unsettled(), newest_) : newest_);
+  groups_.forecast(forecast, newest_ + 1);
+  for (const Playout& playout : playouts_) {
+    playout.forecast(forecast, newest_ + 1, sweeps);
+    if (playout.whole().is_grouped) break;
+  }
+}
+
 void MergedStream::report_stats() {
   for (Playout& playout : playouts_) playout.report_stats();
   merge_.reset_skew();

@@ -63,6 +63,9 @@ class MergedStream {
   ShowTime sweep(ShowTime now);
   void report_stats();
 
+  /// What it points to, for a turn that plays the next packets, and may sweep too.
+  void forecast(Forecast& forecast, bool sweeps) const;
+
   /// A route has begun to count from `packet`.
   void note_open(PacketNumber packet) { open_from_ = std::min(open_from_, packet); }
 

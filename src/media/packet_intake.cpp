@@ -18,7 +18,7 @@ bool has_its_tag(const Subscription& subscription, Leg leg, const wire::Datagram
 
 /// For a packet that is sound RTP.
 bool is_from_its_sender(Subscription& subscription, Leg leg, const wire::Datagram& datagram, LocalTime arrived,
-                        PlayerActions& actions) {
+                        PlayerActions& actions, std::optional<std::uint32_t> digest = {}) {
   const wire::RtpPacket rtp = *wire::parse_rtp(datagram.payload);
   SourceFilter::Packet packet{
       leg, {datagram.source.address, rtp.header.ssrc}, std::uint64_t{rtp.header.timestamp} << 32, rtp.payload, arrived};
@@ -27,6 +27,7 @@ bool is_from_its_sender(Subscription& subscription, Leg leg, const wire::Datagra
       return false;
     packet.key |= rtp.header.sequence;
     packet.port = datagram.source.port;
+    packet.digest = digest;
   } else if (subscription.packetiser.cadence().is_video()) {
     // Other makers' packets may be numbered differently on each leg, so a first row and pixel stand for the number.
     packet.content = rtp.payload.subspan(2);
@@ -84,7 +85,9 @@ Verdict PacketIntake::on_datagram(Leg leg, const wire::Datagram& datagram, Local
   }
   if (rules_.tag_keys.count > 0 && !passes_tag_check(subscription, datagram.payload, opened->content, arrived))
     return Verdict::unwanted;
-  if (subscription.sources && !is_from_its_sender(subscription, leg, datagram, arrived, actions_)) [[unlikely]] {
+  const std::uint32_t digest = content_digest(opened->content);
+  if (subscription.sources && !is_from_its_sender(subscription, leg, datagram, arrived, actions_, digest))
+      [[unlikely]] {
     refuse(subscription, datagram.payload, arrived);
     return Verdict::unwanted;
   }
@@ -119,7 +122,7 @@ Verdict PacketIntake::on_datagram(Leg leg, const wire::Datagram& datagram, Local
   Copy copy = Copy::place(cadence, subscription.merged.latency(), leg, *packet, shift, clock_.show_time_of(arrived),
                           opened->content);
   if (copy.margin > -kSettleAfter && !copy.is_stray(clock_.now()) &&
-      !subscription.copies.agrees(leg, *packet, copy.content, arrived)) [[unlikely]]
+      !subscription.copies.agrees(leg, *packet, digest, arrived)) [[unlikely]]
     actions_.copies_differ(subscription.stream);
   if (subscription.copies.is_distrusted(leg, arrived, subscription.last_arrival) && rules_.tag_keys.count == 0)
       [[unlikely]] {

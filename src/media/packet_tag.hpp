@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/bytes.hpp"
+#include "base/forecast.hpp"
 #include "base/time.hpp"
 #include "media/packetiser.hpp"
 
@@ -74,6 +75,11 @@ class TagCheck {
   /// Every route has taken the packet that last passed. No later copy's content can be played, so only its header is
   /// checked.
   void note_played();
+
+  void forecast(Forecast& forecast) const {
+    const std::size_t next = last_ ? (last_->sequence + 1U) & (played_.size() - 1) : 0;
+    forecast.will_read(&played_[next], 2 * sizeof(Passed));
+  }
 
  private:
   /// Of a packet with a good tag.

@@ -13,7 +13,14 @@ void Player::move_to(LocalTime now) {
   if (clock_.now() < next_prefetch_) return;
   next_prefetch_ = clock_.now() + kPrefetchInterval;
   sweeper_.report_overdue_muting();
-  index_.prefetch();
+  if (!is_forecast_) index_.prefetch();
+}
+
+void Player::forecast(Forecast& forecast) {
+  forecast.will_use(*this);
+  steps_.forecast(forecast);
+  index_.forecast(forecast, sweeper_.is_due_soon());
+  is_forecast_ = !forecast.is_full();
 }
 
 void Player::take_mapping(LocalTime now) {

@@ -34,6 +34,9 @@ class Player {
   void expect_rest(Duration rest) { sweeper_.expect_rest(rest); }
   bool has_steps() const { return steps_.has_work(); }
 
+  /// After a turn, for the next.
+  void forecast(Forecast& forecast);
+
   /// For a StandbyPlayer.
   const Shared<std::uint64_t>& patches_posted() const { return fence_.posted; }
 
@@ -51,6 +54,7 @@ class Player {
   MediaClock clock_;
   Duration latency_;
   ShowTime next_prefetch_;
+  bool is_forecast_ = false;  ///< all that the index would prefetch
   SubscriptionIndex index_;
   StepQueue steps_;
   Patcher patcher_;

@@ -79,6 +79,12 @@ void Playout::assign(std::ptrdiff_t skipped, std::ptrdiff_t channels, SampleTime
   if (whole_->pair != nullptr) join_pair();
 }
 
+void Playout::forecast(Forecast& forecast, PacketNumber packet, bool settles) const {
+  settles ? forecast.will_use(*this) : forecast.will_read(this, &latency_);
+  forecast.will_read(&whole_->pair, &whole_->in_table_from);
+  if (claims_ != nullptr) claims_->forecast(forecast, packet);
+}
+
 std::size_t Playout::part() const { return static_cast<std::size_t>(this - whole_->parts.data()); }
 
 void Playout::tell_standby() const {

@@ -44,6 +44,9 @@ class Playout : public PlayoutHook<MergedStream>, public PlayoutHook<class Patch
   /// until begin() or until a copy comes in time.
   void assign(std::ptrdiff_t skipped, std::ptrdiff_t channels, SampleTime not_before);
 
+  /// For a turn that plays `packet` and those after it, or settles the packets before.
+  void forecast(Forecast& forecast, PacketNumber packet, bool settles) const;
+
   PatchedRoute& whole() const { return *whole_; }
   const Route& route() const { return route_; }
   Duration latency() const { return latency_; }

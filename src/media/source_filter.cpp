@@ -118,7 +118,9 @@ void SourceFilter::choose(Leg leg, Source source, LocalTime now) {
 }
 
 void SourceFilter::compare(const Packet& packet) {
-  const auto digest = [&] { return XXH3_64bits(packet.content.data(), packet.content.size()); };
+  const auto digest = [&] {
+    return packet.digest ? *packet.digest : XXH3_64bits(packet.content.data(), packet.content.size());
+  };
   for (Probe& probe : probes_[other(packet.leg)]) {
     if (probe.key != packet.key || probe.expires <= packet.arrived) continue;
     probe.expires.reset();

@@ -38,6 +38,7 @@ class SourceFilter {
     LocalTime arrived;
     std::uint16_t port = 0;                   ///< that it came from, if its sender is one of ours
     std::optional<std::uint16_t> sequence{};  ///< if it is not
+    std::optional<std::uint32_t> digest{};    ///< of `content`, if every packet of the stream has one already
   };
 
   /// When each leg last brought a packet that could be played.

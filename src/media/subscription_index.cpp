@@ -33,4 +33,18 @@ void SubscriptionIndex::prefetch() const {
   }
 }
 
+void SubscriptionIndex::forecast(Forecast& forecast, bool sweeps) const {
+  forecast.will_read(memberships_.data(), memberships_.size() * sizeof(Membership));
+  forecast.will_read(subscriptions_.data(), subscriptions_.size() * sizeof(void*));
+  for (const Subscription* subscription : subscriptions_) {
+    if (forecast.is_full()) return;
+    forecast.will_use(*subscription, sizeof(Subscription) - sizeof(Stream));
+    if (subscription->lanes) forecast.will_read(&subscription->lanes->reach, &subscription->lanes->shift);
+    if (subscription->sources) forecast.will_use(*subscription->sources);
+    subscription->tags.forecast(forecast);
+    subscription->copies.forecast(forecast, subscription->merged.newest() + 1);
+    subscription->merged.forecast(forecast, sweeps);
+  }
+}
+
 }  // namespace corvane::media

@@ -30,6 +30,9 @@ class SubscriptionIndex {
   /// Asks the cache for what the next packet of every stream will need.
   void prefetch() const;
 
+  /// The same and more, for a lane that is about to sleep.
+  void forecast(Forecast& forecast, bool sweeps) const;
+
  private:
   struct Membership {
     std::uint64_t key;

@@ -15,6 +15,7 @@ class ArrivalBatch {
 
   explicit ArrivalBatch(Leg leg) : leg_(leg) {}
 
+  Leg leg() const { return leg_; }
   std::size_t size() const { return count_; }
 
   /// See MediaLeg::Taker::arrived(). The payload must last until flush().

@@ -22,6 +22,7 @@ void run_standby(const std::stop_token& ending, MediaLane& lane, int priority, c
   os::prefer_short_time_slices();
   os::wake_promptly();
   if (probe != nullptr) probe->place_thread(2);
+  const std::stop_callback wake(ending, [&] { lane.wake(); });
   while (!ending.stop_requested()) lane.serve();
 }
 

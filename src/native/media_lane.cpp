@@ -13,6 +13,15 @@ constexpr Duration kLongestSleep = 50ms;
 /// Of a standby that has no work. Each mark costs it as much as a look.
 constexpr Duration kIdleMarkInterval = 20ms;
 
+/// Of a standby that its switches will wake.
+constexpr Duration kLongestAlarmWatch = 1s;
+
+/// A shorter sleep leaves the caches as they are.
+constexpr Duration kColdAfter = 200us;
+
+/// What a turn uses of the stack, around its caller's frame.
+constexpr std::size_t kStackOfATurn = 1536;
+
 /// How much later than usual a turn may come, on a core that many lanes share.
 constexpr Duration kLateWake = 700us;
 
@@ -132,19 +141,72 @@ bool MediaLane::wait() {
   for (const Leg leg : kLegs) {
     if (!resting) until = std::min(until, legs_[leg]->watch(watched_));
   }
-  if (watched_.size() > 1) wait_for(watched_, until - machine_now());
-  if (watched_.size() > 1 ? watched_.front().revents != 0 : wake_.sleep_until(until)) wake_.clear();
+  const bool is_watching = watched_.size() > 1;
+  if (tells_standby_ && pacer_.is_leisurely() && !is_watching && wakes_at < now() + kLongestSleep) set_alarms(until);
+  forecast_.clear();
+  if (!is_watching && until - witness_.now() > kColdAfter) make_forecast();
+  if (is_watching) wait_for(watched_, until - machine_now());
+  const bool is_woken = is_watching ? watched_.front().revents != 0 : wake_.sleep_until(until);
+  forecast_.fetch();
+  if (is_woken) wake_.clear();
   sleeps_until_ = std::max(until, witness_.now());
   return resting;
 }
 
+void MediaLane::set_alarms(TrueTime wakes_at) {
+  const TrueTime ended = machine_now();
+  grace_.note(ended - sleeps_until_, status_recorder_.latency());
+  for (const Leg leg : kLegs) legs_[leg]->set_alarm(std::max(wakes_at, ended) + grace_.get());
+}
+
+// In the order in which a turn comes to them.
+void MediaLane::make_forecast() {
+  forecast_.will_read(this, &witness_);
+  forecast_.will_read(&through_card_, &grace_);
+  forecast_.will_use(*this, 1);
+  const auto deepest = reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0)) - kStackOfATurn * 3 / 4;
+  forecast_.will_read(std::bit_cast<const void*>(deepest), kStackOfATurn);
+  crystal_.forecast(forecast_);
+  for (const Leg leg : kLegs) legs_[leg]->forecast(forecast_);
+  inputs_.forecast(forecast_);
+  converters_.forecast(forecast_);
+  records_.forecast_next(forecast_);
+  if (tells_standby_) forecast_.will_use(standby_->schedule_);
+  task_->forecast(forecast_);
+}
+
+TrueTime MediaLane::next_alarm() const { return std::min(legs_.red->alarm(), legs_.blue->alarm()); }
+
+/// True if control has woken it, or the first lane has let its alarm go by.
+bool MediaLane::sleep_until_alarm() {
+  watched_.assign(1, wake_.to_watch());
+  for (const Leg leg : kLegs) legs_[leg]->watch_alarm(watched_);
+  records_.mark_idle();
+  wait_for(watched_, kLongestAlarmWatch);
+  records_.mark_busy(witness_.now());
+  for (const Leg leg : kLegs) legs_[leg]->end_alarm_watch(watched_);
+  const bool is_woken = watched_.front().revents != 0;
+  if (is_woken) wake_.clear();
+  const TrueTime woke = machine_now();
+  sleeps_until_ = std::min(next_alarm(), woke);
+  return is_woken || sleeps_until_ < woke;
+}
+
 // Most looks find the first lane on time, and leave the engine alone.
 void MediaLane::stand_by() {
-  sleeps_until_ = witness_.now() + std::clamp<Duration>(due_ - now(), 0ns, kLongestSleep);
-  const bool is_woken = wake_.sleep_until(sleeps_until_);
-  if (is_woken) wake_.clear();
+  if (next_alarm() > machine_now()) {
+    // A turn takes up whatever control has published meanwhile, so it is due only if the looks go on.
+    turn_due_ = sleep_until_alarm() ? LocalTime{} : LocalTime::never();
+  } else {
+    sleeps_until_ = witness_.now() + std::clamp<Duration>(due_ - now(), 0ns, kLongestSleep);
+    if (wake_.sleep_until(sleeps_until_)) {
+      wake_.clear();
+      turn_due_ = {};
+    }
+  }
   witness_.move_to(machine_now());
-  if (is_woken || now() >= turn_due_ || is_first_lane_overdue()) {
+  turn_due_ = std::min(turn_due_, now() + kLongestSleep);
+  if (now() >= turn_due_ || (next_alarm() <= witness_.now() && is_first_lane_overdue())) {
     take_turn(true);
     look_interval_ = std::min(due_ - now(), kLongestSleep);
     turn_due_ = look_interval_ > 0ns ? now() + kLongestSleep : now();

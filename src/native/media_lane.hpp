@@ -1,6 +1,7 @@
 // A thread that runs a device's media engine and nothing else, with its own sockets, converters and records.
 #pragma once
 
+#include "native/alarm_grace.hpp"
 #include "native/host_clock.hpp"
 #include "native/node_network.hpp"
 #include "native/pacer.hpp"
@@ -76,7 +77,11 @@ class MediaLane final : public platform::MediaThread,
   void stop_own_task();
   LocalTime end_of_rest() const;
   bool wait();
+  void set_alarms(TrueTime wakes_at);
+  void make_forecast();
   void stand_by();
+  TrueTime next_alarm() const;
+  bool sleep_until_alarm();
   bool is_first_lane_overdue();
   [[gnu::noinline]] void take_turn(bool has_rested);
   Pacer::Card card() const;
@@ -124,6 +129,8 @@ class MediaLane final : public platform::MediaThread,
   std::atomic<platform::MediaTask*> given_ = nullptr;
   std::atomic<bool> is_serving_ = false;  ///< so it may be using the last task that it was given
   platform::MediaTask* task_ = nullptr;
+  AlarmGrace grace_;
+  Forecast forecast_;
 };
 
 }  // namespace corvane::native

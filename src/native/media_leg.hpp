@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "base/forecast.hpp"
 #include "base/relaxed.hpp"
 #include "evidence/records.hpp"
 #include "wire/datagram.hpp"
@@ -65,9 +66,23 @@ class MediaLeg {
   /// Empty if the leg cannot tell, and so must be collected from in any case.
   virtual std::optional<TrueTime> oldest_left_by_first_lane() { return std::nullopt; }
 
+  /// For the first lane: from `at` on, the switch is to wake a standby that has called watch_alarm(). An alarm is only
+  /// ever moved, and never cancelled, so the lane may stall at any point.
+  virtual void set_alarm(TrueTime /*at*/) {}
+
+  /// For a standby lane: when the switch will wake it. Never, if the leg carries nothing.
+  virtual TrueTime alarm() const { return {}; }
+
+  /// For a standby lane that is about to sleep until then: adds the descriptor to poll.
+  virtual void watch_alarm(std::vector<pollfd>& /*watched*/) {}
+  virtual void end_alarm_watch(std::span<const pollfd> /*polled*/) {}
+
   /// See platform::MediaPlatform.
   virtual void send(const wire::Datagram& datagram, bool is_of_a_burst) = 0;
   virtual void flush() = 0;
+
+  /// After each turn of the first lane, for the next.
+  virtual void forecast(Forecast& /*forecast*/) {}
 
   void count_discard(bool is_malformed) { (is_malformed ? counts_.malformed : counts_.unwanted).add(1); }
 

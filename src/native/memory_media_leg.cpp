@@ -6,8 +6,22 @@
 namespace corvane::native {
 namespace {
 
+/// About what a ring adds to each frame.
+constexpr std::size_t kRingOverhead = 24;
+
+/// Of frames, each way. A longer run is found in time as it is read or written.
+constexpr std::size_t kMostForecast = 4096;
+
+/// What the engine uses of the stack, below the copies of its frames.
+constexpr std::size_t kStackBelowCopies = 4096;
+
 std::optional<wire::Frame> open_frame(Bytes bytes) {
   return wire::is_plain_udp(bytes) ? wire::open_plain_udp(bytes) : wire::parse_frame(bytes);
+}
+
+void silence(ports::Bell& bell, std::span<const pollfd> polled) {
+  bell.disarm();
+  if (is_ready(polled, bell.to_watch())) bell.clear();
 }
 
 }  // namespace
@@ -24,11 +38,7 @@ TrueTime MemoryMediaLeg::watch(std::vector<pollfd>& watched) {
 Haul MemoryMediaLeg::collect(std::span<const pollfd> polled, Taker& taker) {
   ports::MemoryLink* link = links_.get().link.get();
   if (link == nullptr) return {};
-  if (std::exchange(has_armed_bell_, false)) {
-    ports::Bell& bell = link->media_bell();
-    bell.disarm();
-    if (is_ready(polled, bell.to_watch())) bell.clear();
-  }
+  if (std::exchange(has_armed_bell_, false)) silence(link->media_bell(), polled);
   return read(link->in().media, taker);
 }
 
@@ -50,16 +60,42 @@ std::optional<TrueTime> MemoryMediaLeg::oldest_left_by_first_lane() {
   return reader.next_time();
 }
 
+void MemoryMediaLeg::set_alarm(TrueTime at) {
+  if (ports::MemoryLink* link = links_.get().link.get()) link->set_alarm(at);
+}
+
+TrueTime MemoryMediaLeg::alarm() const {
+  const ports::MemoryLink* link = links_.get().link.get();
+  return link != nullptr ? link->alarm() : TrueTime::never();
+}
+
+void MemoryMediaLeg::watch_alarm(std::vector<pollfd>& watched) {
+  ports::MemoryLink* link = links_.get().link.get();
+  if (link == nullptr) return;
+  link->second_media_reader().let_go();
+  watched.push_back(link->alarm_bell().to_watch());
+  link->alarm_bell().arm();
+}
+
+void MemoryMediaLeg::end_alarm_watch(std::span<const pollfd> polled) {
+  if (ports::MemoryLink* link = links_.get().link.get()) silence(link->alarm_bell(), polled);
+}
+
 Haul MemoryMediaLeg::read(ports::FrameReader& reader, Taker& taker) {
   if (reader.is_empty()) return {};
   const std::uint64_t overruns_before = reader.overruns();
   const TrueTime now = taker.begin_batch();
-  std::array<wire::FrameBuffer, ArrivalBatch::kMost> buffers;
+  std::array<std::uint8_t, ArrivalBatch::kMost * wire::kMaxFrameSize> copies;  // side by side, to touch few pages
+  stack_ = copies.data();
   std::size_t taken = 0;
-  for (; taken < kRingBatch; ++taken) {
-    const std::optional<ports::TimedFrame> arrival = reader.take(buffers[arrivals_.size()], now);
+  for (std::size_t used = 0; taken < kRingBatch; ++taken) {
+    if (arrivals_.size() == 0) used = 0;
+    const auto arrival = reader.take(std::span(copies).subspan(used).first<wire::kMaxFrameSize>(), now);
     if (!arrival) break;
+    bytes_in_ += arrival->bytes.size() + kRingOverhead;
+    const std::size_t held = arrivals_.size();
     take_arrival(*arrival, taker);
+    if (arrivals_.size() > held) used += arrival->bytes.size();
   }
   arrivals_.flush(taker);
   reader.commit();
@@ -85,6 +121,7 @@ void MemoryMediaLeg::send(const wire::Datagram& datagram, bool /*is_of_a_burst*/
   const Bytes frame = wire::build_udp_frame(buffer, addressed);
   if (!sent_at_) sent_at_ = machine_now();
   (is_standby_ ? links.link->out().standby_media : links.link->out().media).write(*sent_at_, frame);
+  bytes_out_ += frame.size() + kRingOverhead;
   counts().frames_out.add(1);
   counts().bytes_out.add(frame.size());
 }
@@ -92,6 +129,19 @@ void MemoryMediaLeg::send(const wire::Datagram& datagram, bool /*is_of_a_burst*/
 void MemoryMediaLeg::flush() {
   const std::shared_ptr<ports::MemoryLink>& link = links_.get().link;
   if (std::exchange(sent_at_, std::nullopt) && link) link->media_bell().ring();
+}
+
+void MemoryMediaLeg::forecast(Forecast& forecast) {
+  const std::size_t bytes_in = std::min(std::exchange(bytes_in_, 0), kMostForecast);
+  const std::size_t bytes_out = std::min(std::exchange(bytes_out_, 0), kMostForecast);
+  const Links& links = links_.get();
+  forecast.will_use(*this, bytes_in > 0 ? sizeof *this - sizeof arrivals_ / 2 : sizeof *this - sizeof arrivals_);
+  if (!links.link) return;
+  links.link->forecast(forecast, bytes_in, bytes_out);
+  links.joins->forecast(forecast);
+  if (bytes_in == 0 || arrivals_.leg() != Leg::red) return;
+  const auto deepest = reinterpret_cast<std::uintptr_t>(stack_) - kStackBelowCopies;
+  forecast.will_read(std::bit_cast<const void*>(deepest), kStackBelowCopies + bytes_in);
 }
 
 }  // namespace corvane::native

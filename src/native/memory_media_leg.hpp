@@ -18,7 +18,7 @@ class MemoryMediaLeg final : public MediaLeg {
     std::shared_ptr<const StreamJoins> joins;
   };
 
-  MemoryMediaLeg(Leg leg, bool is_standby) : arrivals_(leg), is_standby_(is_standby) {}
+  MemoryMediaLeg(Leg leg, bool is_standby) : is_standby_(is_standby), arrivals_(leg) {}
 
   // For control.
 
@@ -34,19 +34,27 @@ class MemoryMediaLeg final : public MediaLeg {
   Haul collect(std::span<const pollfd> polled, Taker& taker) override;
   Haul collect_as_standby(Taker& taker) override;
   std::optional<TrueTime> oldest_left_by_first_lane() override;
+  void set_alarm(TrueTime at) override;
+  TrueTime alarm() const override;
+  void watch_alarm(std::vector<pollfd>& watched) override;
+  void end_alarm_watch(std::span<const pollfd> polled) override;
   void send(const wire::Datagram& datagram, bool is_of_a_burst) override;
   void flush() override;
+  void forecast(Forecast& forecast) override;
 
  private:
   Haul read(ports::FrameReader& reader, Taker& taker);
   void take_arrival(const ports::TimedFrame& arrival, Taker& taker);
 
-  ArrivalBatch arrivals_;
   bool is_standby_;
   bool has_armed_bell_ = false;
   std::optional<TrueTime> sent_at_;  ///< of the frames since the last flush()
+  std::size_t bytes_in_ = 0;         ///< of its rings, since the last forecast()
+  std::size_t bytes_out_ = 0;
+  const std::uint8_t* stack_ = nullptr;  ///< where read() last had its copies. It is never read
   Relaxed<std::uint64_t> overruns_;
   Published<Links> links_;
+  ArrivalBatch arrivals_;
 };
 
 }  // namespace corvane::native

@@ -23,6 +23,9 @@ constexpr std::size_t kLongestBacklog = 800'000;
 /// Fewer than any queue holds.
 constexpr std::size_t kRecordsBetweenLooks = 1000;
 
+/// A queue has this many times the room that most nodes ever use.
+constexpr std::size_t kSpareRoom = 16;
+
 /// A lane writes a record for each packet that the node sends. The show may give it more streams as it runs.
 std::size_t room_to_send(const show::Show& show, NodeId node) {
   constexpr std::size_t kRoomForPictures = 16'384;
@@ -111,29 +114,34 @@ NodeLog::NodeLog(const show::Show& show, NodeId node, std::size_t threads,
   });
 }
 
+NodeLog::Input::Queue::Queue(std::size_t records)
+    : memory(SharedMemory::create_unnamed(MessageRing::footprint((records + 1) * evidence::RecordWriter::kMostBytes))) {
+  // So that the writer meets a page fault only when the log's thread is held up.
+  memory.touch(0, memory.bytes().size() / kSpareRoom);
+}
+
 void NodeLog::Input::write(const evidence::Record& record) {
   Queue& queue = *newest.load(std::memory_order_acquire);
   in_use.store(&queue, std::memory_order_release);
-  if (lost > 0 && queue.push({record.at, evidence::Lost{lost}})) lost = 0;
-  if (lost > 0 || !queue.push(record)) lost += !evidence::is_progress_mark(record);
+  if (lost > 0 && record.at != TrueTime::never() && queue.writer.push({record.at, evidence::Lost{lost}})) lost = 0;
+  if (lost > 0 || !queue.writer.push(record)) lost += !evidence::is_progress_mark(record);
+}
+
+void NodeLog::Input::forecast(Forecast& forecast, std::size_t records) const {
+  forecast.will_use(*this);
+  in_use.load(std::memory_order_relaxed)->writer.forecast(forecast, records);
 }
 
 void NodeLog::Input::make_room(std::size_t records) {
   if (records <= room) return;
   room = records;
-  Queue& queue = queues.emplace_back(room);
-  // So that the writer meets no page fault.
-  for (std::size_t each = 0; each <= room; ++each) {
-    queue.push({});
-    queue.pop();
-  }
-  newest = &queue;
+  newest = &queues.emplace_back(room);
 }
 
 std::size_t NodeLog::Input::pass_on(evidence::Sink& sink) {
   const Queue* last = in_use;
   for (std::size_t taken = 0;; queues.pop_front()) {
-    taken += queues.front().consume_all([&](const evidence::Record& record) { sink.write(record); });
+    taken += evidence::read_records(queues.front().ring, sink);
     if (&queues.front() == last) return taken;
   }
 }

@@ -3,7 +3,7 @@
 
 #include <array>
 #include <atomic>
-#include <boost/lockfree/spsc_queue.hpp>
+#include <deque>
 #include <list>
 #include <map>
 #include <memory>
@@ -15,8 +15,10 @@
 
 #include "evidence/precedence_filter.hpp"
 #include "evidence/record_merger.hpp"
+#include "evidence/record_ring.hpp"
 #include "native/drain_pace.hpp"
 #include "native/fired_tally.hpp"
+#include "os/shared_memory.hpp"
 #include "show/show.hpp"
 
 namespace corvane::native {
@@ -45,10 +47,18 @@ class NodeLog final : private evidence::Sink {
 
  private:
   struct Input final : evidence::Sink {
-    using Queue = boost::lockfree::spsc_queue<evidence::Record>;
+    /// It takes only as much memory as its longest backlog.
+    struct Queue {
+      explicit Queue(std::size_t records);
+
+      SharedMemory memory;
+      MessageRing ring{memory.bytes()};
+      evidence::RecordWriter writer{ring};
+    };
 
     explicit Input(std::size_t records) : room(records), newest(&queues.emplace_back(room)), in_use(newest.load()) {}
     void write(const evidence::Record& record) override;
+    void forecast(Forecast& forecast, std::size_t records) const override;
 
     // For the reader.
     void make_room(std::size_t records);

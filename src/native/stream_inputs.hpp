@@ -11,6 +11,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/forecast.hpp"
 #include "base/published.hpp"
 #include "control/show/show_messages.hpp"
 #include "native/file_clock.hpp"
@@ -123,6 +124,13 @@ class StreamInputs final : public platform::Converters {
 
   /// Takes up what control has published.
   void update();
+
+  void forecast(Forecast& forecast) const {
+    forecast.will_use(*this, 1);
+    forecast.will_read(&files_.get().by_ssrc, &files_.get().sent);
+    forecast.will_read(files_.news());
+    forecast.will_read(&files_.get().why_stopped);
+  }
 
   bool capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes content) override;
   bool has_lost_capture() const override { return has_lost_capture_ || rest_.has_lost_capture(); }

@@ -2,9 +2,9 @@
 #pragma once
 
 #include <atomic>
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <vector>
 
+#include "base/forecast.hpp"
 #include "platform/joins.hpp"
 
 namespace corvane::native {
@@ -27,20 +27,33 @@ class StreamJoins {
   /// For a lane. See platform::Joins::cover().
   bool cover(const wire::Datagram& datagram, wire::Ipv4 own_address) const;
 
+  void forecast(Forecast& forecast) const {
+    forecast.will_use(*this);
+    forecast.will_read(slots_.data(), slots_.size() * sizeof(Slot));
+  }
+
   /// For control: visits each join for which something has come since the last call.
   template <class Visit>
   void take_heard(const Visit& visit) const {
-    for (std::size_t each = 0; each < joins_.size(); ++each) {
-      if (heard_[each].exchange(false, std::memory_order_relaxed)) visit(joins_[each]);
+    for (const Slot& slot : slots_) {
+      if (slot.heard.exchange(false, std::memory_order_relaxed)) visit(Join{{slot.group, slot.port}, slot.source});
     }
   }
 
  private:
-  bool hear(wire::Endpoint group, wire::Ipv4 source) const;
+  /// A library's map would take the lane through three cold pages for each packet.
+  struct Slot {
+    wire::Ipv4 group;  ///< none in an empty slot
+    wire::Ipv4 source;
+    std::uint16_t port = 0;
+    mutable std::atomic<bool> heard = false;
+  };
+
+  std::size_t first_slot(wire::Ipv4 group) const;
+  std::size_t next_slot(std::size_t slot) const { return (slot + 1) & (slots_.size() - 1); }
 
   std::vector<Join> joins_;
-  boost::unordered_flat_map<platform::Joins::Key, std::uint32_t, platform::Joins::Hash> numbers_;
-  mutable std::vector<std::atomic<bool>> heard_;
+  std::vector<Slot> slots_ = std::vector<Slot>(1);  ///< a power of two, and half empty or more
 };
 
 }  // namespace corvane::native

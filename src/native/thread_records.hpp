@@ -17,6 +17,7 @@ class ThreadRecords final : public evidence::Sink {
         logs_packets_(log.wants_packets()) {}
 
   void write(const evidence::Record& record) override {
+    ++written_;
     if (probe_) probe_->write(record);
     const evidence::Fact& fact = record.fact;
     const bool is_of_a_packet = std::holds_alternative<evidence::Played>(fact) ||
@@ -37,12 +38,31 @@ class ThreadRecords final : public evidence::Sink {
     write(evidence::progress_mark(now));
   }
 
+  /// The thread is about to sleep for long, and holds no other's records back until mark_busy().
+  void mark_idle() { write(evidence::progress_mark(TrueTime::never())); }
+
+  /// Before it reads the clock again. `last` is its latest reading.
+  void mark_busy(TrueTime last) {
+    mark_due_ = {};
+    write(evidence::progress_mark(last));
+  }
+
+  /// After each turn, for another like it.
+  void forecast_next(Forecast& forecast) {
+    constexpr std::size_t kMost = 32;
+    const std::size_t records = std::min(std::exchange(written_, 0) + 1, kMost);
+    forecast.will_use(*this, 1);
+    if (probe_) probe_->forecast(forecast, records);
+    log_.forecast(forecast, logs_packets_ ? records : 1);
+  }
+
  private:
   evidence::Sink& log_;
   evidence::Sink* probe_;
   TurnObserver* observer_;
   bool logs_packets_;
   TrueTime mark_due_;
+  std::size_t written_ = 0;
 };
 
 }  // namespace corvane::native

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "base/forecast.hpp"
 #include "base/ids.hpp"
 #include "evidence/true_time.hpp"
 #include "timing/status.hpp"
@@ -20,6 +21,8 @@ class Crystal {
 
   /// The instant at which it reads `reading`.
   virtual TrueTime when(LocalTime reading) const = 0;
+
+  virtual void forecast(Forecast& forecast) const { forecast.will_use(*this, kCacheLineBytes); }
 };
 
 /// How a memory port stamps PTP's event messages. A frame's time in the ring is the same number at both ends of its

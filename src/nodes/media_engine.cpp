@@ -131,6 +131,20 @@ LocalTime MediaEngine::run() {
   return due == ShowTime::never() ? LocalTime::never() : std::max(clock.count().local_time(due) + 2ns, soonest);
 }
 
+void MediaEngine::forecast(Forecast& forecast) {
+  forecast.will_use(*this, 2 * kCacheLineBytes);
+  forecast.will_read(&mutes_when_unlocked_, &steps_);
+  forecast.will_read(&threads_);
+  steps_.forecast(forecast);
+  batch_.forecast(forecast);
+  forecast.will_read(senders_.data(), senders_.size() * sizeof(senders_[0]));
+  for (const auto& running : senders_) {
+    forecast.will_use(*running);
+    if (running->progress) forecast.will_use(*running->progress);
+  }
+  player_.forecast(forecast);
+}
+
 ShowTime MediaEngine::send_due(Running& running, ShowTime now) {
   media::Sender& sender = running.sending.sender;
   if (!converters_.has_source(sender.stream())) return now + kSourceWait;

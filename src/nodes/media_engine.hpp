@@ -25,6 +25,7 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
   void foresee(std::span<const Bytes> payloads) override { player_.foresee(payloads); }
   LocalTime run() override;
   void expect_rest(Duration rest) override { player_.expect_rest(rest); }
+  void forecast(Forecast& forecast) override;
   Duration take_least_margin() override { return std::exchange(least_margin_, Duration::max()); }
 
   // The rest is for control.

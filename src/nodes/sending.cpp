@@ -14,6 +14,7 @@ bool SendBatch::send(const Sending& sending, media::PacketNumber packet, const m
   if (meter != nullptr) [[unlikely]]
     meter->measure_input(blank.content);
   senders_[captured_.size()] = &sending;
+  used_[captured_.size()] = static_cast<std::uint16_t>(blank.packet.size());
   are_of_periods_[captured_.size()] = is_in_period_;
   captured_.push_back({buffer.first(blank.packet.size()), sender.packetiser().cadence().stamp(packet)});
   if (captured_.size() == media::kTagBatch || sender.tag_keys().count == 0) pass_on();
@@ -47,6 +48,12 @@ void SendBatch::flush() {
     if (progress != nullptr) progress->raise_to(next);
   }
   waiting_.clear();
+}
+
+void SendBatch::forecast(Forecast& forecast) {
+  forecast.will_read(this, &waiting_);
+  for (std::size_t each = 0; each < buffers_.size(); ++each)
+    forecast.will_read(buffers_[each].data(), std::size_t{std::exchange(used_[each], 0)});
 }
 
 }  // namespace corvane::nodes

@@ -62,6 +62,9 @@ class SendBatch {
 
   void flush();
 
+  /// For a turn that sends as much as the last.
+  void forecast(Forecast& forecast);
+
  private:
   static constexpr std::size_t kMostPackets = 16;
 
@@ -80,6 +83,7 @@ class SendBatch {
   bool is_in_period_ = false;
   const Sending* last_passed_ = nullptr;  ///< since the last flush()
   Relaxed<ShowTime> last_full_;
+  std::array<std::uint16_t, media::kTagBatch> used_{};  ///< of each buffer, since the last forecast()
   boost::container::static_vector<std::pair<Shared<media::PacketNumber>*, media::PacketNumber>, kMostPackets> waiting_;
   std::array<std::array<std::uint8_t, wire::kMaxDatagramPayload>, media::kTagBatch> buffers_;
 };

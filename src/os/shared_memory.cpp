@@ -17,6 +17,12 @@ Result<SharedMemory> SharedMemory::create(std::size_t size) {
   return map(std::move(file));
 }
 
+SharedMemory SharedMemory::create_unnamed(std::size_t size) {
+  void* start = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (start == MAP_FAILED) throw std::bad_alloc();
+  return {Descriptor(), Mapping(static_cast<std::uint8_t*>(start), {size})};
+}
+
 Result<SharedMemory> SharedMemory::holding(Bytes content) {
   Result<SharedMemory> memory = create(content.size());
   if (memory) std::ranges::copy(content, memory->bytes().begin());

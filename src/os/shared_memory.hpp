@@ -12,6 +12,10 @@ class SharedMemory {
  public:
   /// All zeros. Pages are not allocated until they are used. Nobody can change its size.
   static Result<SharedMemory> create(std::size_t size);
+
+  /// The same for this process's own threads, with no descriptor. It throws std::bad_alloc, as `new` does.
+  static SharedMemory create_unnamed(std::size_t size);
+
   static Result<SharedMemory> holding(Bytes content);
 
   /// Refuses memory whose size could change, since a read past its end would kill this process.

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "base/forecast.hpp"
 #include "platform/converters.hpp"
 #include "platform/reporter.hpp"
 #include "wire/datagram.hpp"
@@ -50,6 +51,9 @@ class MediaTask {
 
   /// The turn after this one comes within `rest` in any case, so what can be done early need not ask for its own.
   virtual void expect_rest(Duration /*rest*/) {}
+
+  /// After a turn, for the next.
+  virtual void forecast(Forecast& /*forecast*/) {}
 
   /// The shortest time from a packet's arrival until it fires, of those that it has played since the last call.
   virtual Duration take_least_margin() { return Duration::max(); }

@@ -24,6 +24,9 @@ class Bell {
   /// such news.
   void ring(News news = News::other) const;
 
+  /// For a side that looks again and again, and so can do without the fence in ring().
+  bool is_armed() const { return peers_->load(std::memory_order_relaxed) != 0; }
+
   /// For the one thread that waits. Look at the rings once more after this, and only then sleep on to_watch().
   void arm(News least = News::timing);
 

@@ -24,6 +24,9 @@ struct RecordHeader {
 constexpr std::size_t kAlignment = sizeof(RecordHeader);
 constexpr std::size_t kRecordRoom = FrameRing::kBlockBytes - kAlignment;
 
+/// Of a block that a reader has come to. Its writer will have got this far, unless the two run side by side.
+constexpr std::size_t kFirstLines = 512;
+
 constexpr std::size_t record_bytes(std::size_t length) {
   return sizeof(RecordHeader) + (length + kAlignment - 1) / kAlignment * kAlignment;
 }
@@ -40,6 +43,10 @@ constexpr std::uint64_t start_of(std::uint64_t serial, std::size_t index) {
   return (serial << kIndexBits | index % FrameRing::kMostBlocks) << kOffsetBits;
 }
 
+std::atomic<FrameRing::Position>* position_at(MutableBytes memory, std::size_t line) {
+  return reinterpret_cast<std::atomic<FrameRing::Position>*>(&memory[line * kCacheLineBytes]);
+}
+
 }  // namespace
 
 struct FrameRing::Block {
@@ -51,15 +58,22 @@ struct FrameRing::Block {
   std::uint8_t* frame_at(std::size_t offset) { return records.data() + offset + sizeof(RecordHeader); }
 };
 
-FrameRing::FrameRing(MutableBytes positions, MutableBytes blocks)
-    : positions_(reinterpret_cast<Positions*>(positions.data())),
-      blocks_(reinterpret_cast<Block*>(blocks.data())),
-      count_(blocks.size() / kBlockBytes) {
-  static_assert(sizeof(Block) == kBlockBytes);
-  CORVANE_ASSERT(count_ >= 2 && count_ <= kMostBlocks && positions.size() + blocks.size() == footprint(count_));
+FrameRing::FrameRing(MutableBytes memory)
+    : FrameRing({position_at(memory, 0), position_at(memory, 1), position_at(memory, 2)}, &memory[kPositionBytes],
+                memory.size() / kBlockBytes, 1) {
+  CORVANE_ASSERT(memory.size() == footprint(count_));
 }
 
-FrameRing::Block& FrameRing::block_at(Position position) const { return blocks_[index_of(position)]; }
+FrameRing::FrameRing(Positions positions, std::uint8_t* first, std::size_t count, std::size_t stride)
+    : positions_(positions),
+      blocks_(reinterpret_cast<Block*>(first)),
+      count_(static_cast<std::uint32_t>(count)),
+      stride_(static_cast<std::uint32_t>(stride)) {
+  static_assert(sizeof(Block) == kBlockBytes);
+  CORVANE_ASSERT(count >= 2 && count <= kMostBlocks);
+}
+
+FrameRing::Block& FrameRing::block_at(Position position) const { return blocks_[index_of(position) * stride_]; }
 
 FrameWriter::FrameWriter(const FrameRing& ring) : ring_(ring), in_use_(ring.count_) {
   in_use_.push_back(0);
@@ -78,7 +92,27 @@ void FrameWriter::write(TrueTime at, Bytes head, Bytes body) {
   copy_bytes(head, block.frame_at(offset));
   copy_bytes(body, block.frame_at(offset) + head.size());
   position_ += record_bytes(length);
-  ring_.positions_->written.store(position_, std::memory_order_release);
+  ring_.positions_.written->store(position_, std::memory_order_release);
+}
+
+void FrameWriter::prefetch(std::size_t bytes) const {
+  const std::size_t offset = offset_of(position_);
+  prefetch_to_write(ring_.positions_.written);
+  prefetch_to_write(&ring_.block_at(position_).records[offset], std::min(bytes, kRecordRoom - offset));
+}
+
+void FrameWriter::forecast(Forecast& forecast, std::size_t bytes) const {
+  const std::size_t offset = offset_of(position_);
+  forecast.will_use(*this);
+  forecast.will_write(ring_.positions_.written);
+  forecast.will_write(&ring_.block_at(position_).records[offset], std::min(bytes, kRecordRoom - offset));
+  if (offset + bytes <= kRecordRoom) return;
+  // As a rule the reader has finished with every block but this one, and the last of those is used first.
+  forecast.will_read(&in_use_.front());
+  forecast.will_read(free_.data());
+  forecast.will_read(ring_.positions_.first_reader);
+  if (in_use_.size() > 1)
+    forecast.will_write(&ring_.block_at(start_of(0, in_use_[in_use_.size() - 2])), std::min(bytes, kRecordRoom));
 }
 
 void FrameWriter::open_block() {
@@ -94,8 +128,8 @@ void FrameWriter::open_block() {
 }
 
 std::uint16_t FrameWriter::choose_block(std::uint64_t serial) {
-  const FrameRing::Position first = ring_.positions_->first_reader.load(std::memory_order_acquire);
-  const FrameRing::Position second = ring_.positions_->second_reader.load(std::memory_order_acquire);
+  const FrameRing::Position first = ring_.positions_.first_reader->load(std::memory_order_acquire);
+  const FrameRing::Position second = ring_.positions_.second_reader->load(std::memory_order_acquire);
   const std::uint64_t oldest_wanted = serial_of(second == 0 ? first : std::min(first, second));
   for (; in_use_.size() > 1 && serial - in_use_.size() < oldest_wanted; in_use_.pop_front())
     free_.push_back(in_use_.front());
@@ -111,10 +145,9 @@ std::uint16_t FrameWriter::choose_block(std::uint64_t serial) {
 }
 
 FrameReader::FrameReader(const FrameRing& ring, Place place)
-    : ring_(ring),
-      committed_(place == Place::first ? &ring.positions_->first_reader : &ring.positions_->second_reader) {}
+    : ring_(ring), committed_(place == Place::first ? ring.positions_.first_reader : ring.positions_.second_reader) {}
 
-std::optional<TimedFrame> FrameReader::take(wire::FrameBuffer& buffer, TrueTime until) {
+std::optional<TimedFrame> FrameReader::take(std::span<std::uint8_t, wire::kMaxFrameSize> buffer, TrueTime until) {
   const std::optional<Found> found = find();
   if (!found || found->at > until) return std::nullopt;
   const std::size_t length = found->shared.size();
@@ -133,13 +166,24 @@ void FrameReader::prefetch_after(std::size_t length) const {
   if (next < until) prefetch(&ring_.block_at(position_).records[next], until - next);
 }
 
+void FrameReader::forecast(Forecast& forecast, std::size_t bytes) const {
+  forecast.will_use(*this);
+  forecast.will_read(ring_.positions_.written);
+  const std::size_t offset = offset_of(position_);
+  if (bytes == 0 || index_of(position_) >= ring_.count_ || offset >= kRecordRoom) return;
+  const FrameRing::Block& block = ring_.block_at(position_);
+  forecast.will_write(committed_);
+  forecast.will_read(&block.serial);
+  forecast.will_read(&block.records[offset], std::min(bytes, kRecordRoom - offset));
+}
+
 TrueTime FrameReader::next_time() {
   const std::optional<Found> found = find();
   return found ? found->at : TrueTime::never();
 }
 
 std::optional<FrameReader::Found> FrameReader::find() {
-  if (position_ >= written_) written_ = ring_.positions_->written.load(std::memory_order_acquire);
+  if (position_ >= written_) written_ = ring_.positions_.written->load(std::memory_order_acquire);
   if (position_ == written_) return std::nullopt;
   for (;;) {
     const std::size_t offset = offset_of(position_);
@@ -157,6 +201,7 @@ std::optional<FrameReader::Found> FrameReader::find() {
       return Found{at, {block.frame_at(offset), length}};
     if (length > 0 || offset == 0) return start_afresh();  // no block is empty, so this loop runs twice at most
     position_ = start_of(serial_of(position_) + 1, next_block);
+    if (index_of(position_) < ring_.count_) prefetch(&ring_.block_at(position_), kFirstLines);
   }
 }
 
@@ -167,7 +212,7 @@ bool FrameReader::is_intact() const {
 
 std::nullopt_t FrameReader::start_afresh() {
   ++overruns_;
-  position_ = written_ = ring_.positions_->written.load(std::memory_order_acquire);
+  position_ = written_ = ring_.positions_.written->load(std::memory_order_acquire);
   return std::nullopt;
 }
 
@@ -176,7 +221,7 @@ void FrameReader::commit() {
 }
 
 void FrameReader::skip_committed() {
-  position_ = std::max(position_, ring_.positions_->first_reader.load(std::memory_order_acquire));
+  position_ = std::max(position_, ring_.positions_.first_reader->load(std::memory_order_acquire));
 }
 
 }  // namespace corvane::ports

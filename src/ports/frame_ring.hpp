@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/bytes.hpp"
+#include "base/forecast.hpp"
 #include "evidence/true_time.hpp"
 #include "wire/ethernet.hpp"
 
@@ -23,33 +24,39 @@ class FrameRing {
   static constexpr std::size_t kBlockBytes = 8192;
   static constexpr std::size_t kMostBlocks = 4096;
 
-  static constexpr std::size_t footprint(std::size_t blocks) { return sizeof(Positions) + blocks * kBlockBytes; }
+  /// From the top: how many blocks were filled before this one, which block it is, and the offset in its records.
+  using Position = std::uint64_t;
+
+  /// All in shared memory.
+  struct Positions {
+    std::atomic<Position>* written;
+    std::atomic<Position>* first_reader;
+    std::atomic<Position>* second_reader;  ///< zero while it holds no block back
+  };
+
+  static constexpr std::size_t footprint(std::size_t blocks) { return kPositionBytes + blocks * kBlockBytes; }
 
   /// `memory` is the footprint of 2 to kMostBlocks blocks, and was all zeros before either side first used it.
-  explicit FrameRing(MutableBytes memory) : FrameRing(memory.first(footprint(0)), memory.subspan(footprint(0))) {}
+  explicit FrameRing(MutableBytes memory);
 
-  /// The same in two parts, of which the first is footprint(0) long. Several rings can then be polled on one page.
-  FrameRing(MutableBytes positions, MutableBytes blocks);
+  /// One of several rings that share their memory: it has every `stride`th block from `first`, `count` in all. The
+  /// few blocks that each ring mostly uses then lie under one page table.
+  FrameRing(Positions positions, std::uint8_t* first, std::size_t count, std::size_t stride);
 
  private:
   friend class FrameWriter;
   friend class FrameReader;
 
-  /// From the top: how many blocks were filled before this one, which block it is, and the offset in its records.
-  using Position = std::uint64_t;
+  static constexpr std::size_t kPositionBytes = 192;
 
-  struct Positions {
-    alignas(64) std::atomic<Position> written;
-    alignas(64) std::atomic<Position> first_reader;
-    alignas(64) std::atomic<Position> second_reader;  ///< zero while it holds no block back
-  };
   struct Block;
 
   Block& block_at(Position position) const;
 
-  Positions* positions_;
+  Positions positions_;
   Block* blocks_;
-  std::size_t count_;
+  std::uint32_t count_;
+  std::uint32_t stride_;
 };
 
 /// For one thread. Safe in real time, but for the page faults of a backlog that is longer than any before.
@@ -62,6 +69,12 @@ class alignas(64) FrameWriter {
 
   /// Blocks that were overwritten before every reader had committed them.
   std::uint64_t overwritten() const { return overwritten_; }
+
+  /// Takes the lines that the next `bytes` go to from the reader's core.
+  void prefetch(std::size_t bytes) const;
+
+  /// For a turn that writes frames of about `bytes` in all.
+  void forecast(Forecast& forecast, std::size_t bytes) const;
 
  private:
   void open_block();
@@ -86,10 +99,10 @@ class alignas(64) FrameReader {
 
   explicit FrameReader(const FrameRing& ring, Place place = Place::first);
 
-  bool is_empty() const { return position_ == ring_.positions_->written.load(std::memory_order_relaxed); }
+  bool is_empty() const { return position_ == ring_.positions_.written->load(std::memory_order_relaxed); }
 
   /// Copies the oldest unread frame into `buffer`, unless its time is after `until`.
-  std::optional<TimedFrame> take(wire::FrameBuffer& buffer, TrueTime until);
+  std::optional<TimedFrame> take(std::span<std::uint8_t, wire::kMaxFrameSize> buffer, TrueTime until);
 
   /// The time of the oldest unread frame, or never().
   TrueTime next_time();
@@ -101,10 +114,13 @@ class alignas(64) FrameReader {
   void skip_committed();
 
   /// For the second reader: holds no memory back until its next commit(), so it may lose what the first has committed.
-  void let_go() { ring_.positions_->second_reader.store(0, std::memory_order_relaxed); }
+  void let_go() { ring_.positions_.second_reader->store(0, std::memory_order_relaxed); }
 
   /// How often the unread frames had been overwritten or made no sense. All that were then in the ring were lost.
   std::uint64_t overruns() const { return overruns_; }
+
+  /// For a turn that finds frames of about `bytes` in all.
+  void forecast(Forecast& forecast, std::size_t bytes) const;
 
  private:
   struct Found {
@@ -118,9 +134,9 @@ class alignas(64) FrameReader {
   std::nullopt_t start_afresh();
 
   FrameRing ring_;
-  std::atomic<FrameRing::Position>* committed_;
   FrameRing::Position position_ = 0;
   FrameRing::Position written_ = 0;  ///< as last seen
+  std::atomic<FrameRing::Position>* committed_;
   std::uint64_t overruns_ = 0;
 };
 

@@ -8,7 +8,7 @@
 namespace corvane::ports {
 namespace {
 
-using Numbers = std::array<int, 2>;
+using Numbers = std::array<int, 3>;
 
 /// One greeting, and room for its descriptors.
 struct Message {
@@ -52,9 +52,12 @@ HeardGreeting receive_greeting(int socket) {
   heard.state = size == sizeof heard.greeting ? HeardGreeting::State::heard : HeardGreeting::State::hung_up;
   const cmsghdr* rights = size > 0 ? CMSG_FIRSTHDR(&message.header) : nullptr;
   if (rights == nullptr || rights->cmsg_level != SOL_SOCKET || rights->cmsg_type != SCM_RIGHTS) return heard;
-  Numbers numbers{-1, -1};
-  std::memcpy(numbers.data(), CMSG_DATA(rights), std::min(sizeof numbers, rights->cmsg_len - CMSG_LEN(0)));
-  heard.descriptors = {Descriptor(numbers[0]), Descriptor(numbers[1])};
+  // The control message's padding has room for one more than is wanted, which must be closed too.
+  for (std::size_t each = 0; each < (rights->cmsg_len - CMSG_LEN(0)) / sizeof(int); ++each) {
+    int number = -1;
+    std::memcpy(&number, CMSG_DATA(rights) + each * sizeof number, sizeof number);
+    if (Descriptor given(number); each < heard.descriptors.size()) heard.descriptors[each] = std::move(given);
+  }
   return heard;
 }
 

@@ -29,7 +29,7 @@ enum class Answer : std::uint32_t { welcome, user_not_allowed, taken };
 
 struct Greeting {
   /// Of this message, and of the shared memory's layout.
-  static constexpr std::uint32_t kVersion = 2;
+  static constexpr std::uint32_t kVersion = 3;
 
   std::uint32_t version = kVersion;
   Answer answer = Answer::welcome;
@@ -37,15 +37,15 @@ struct Greeting {
   std::uint32_t blocks = 0;  ///< in each ring
 };
 
-/// A welcome comes with two descriptors: the shared memory, and then the media bell's socket.
-bool send_greeting(int socket, const Greeting& greeting, std::array<int, 2> descriptors = {-1, -1});
+/// A welcome comes with three descriptors: the shared memory, the media bell's socket, and the alarm's.
+bool send_greeting(int socket, const Greeting& greeting, std::array<int, 3> descriptors = {-1, -1, -1});
 
 struct HeardGreeting {
   enum class State : std::uint8_t { not_yet, hung_up, heard };
 
   State state = State::not_yet;
   Greeting greeting{};
-  std::array<Descriptor, 2> descriptors{};
+  std::array<Descriptor, 3> descriptors{};
 };
 
 HeardGreeting receive_greeting(int socket);

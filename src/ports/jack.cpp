@@ -29,6 +29,13 @@ Result<> remove_if_dead(const std::filesystem::path& path, const SocketPath& nam
   return {};
 }
 
+/// Both are empty if the kernel refuses.
+std::pair<Descriptor, Descriptor> open_socket_pair() {
+  std::array<int, 2> pair{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, pair.data()) != 0) return {};
+  return {Descriptor(pair[0]), Descriptor(pair[1])};
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Jack>> Jack::open(const std::filesystem::path& path, JackOptions options) {
@@ -70,15 +77,16 @@ Result<std::shared_ptr<MemoryLink>> Jack::accept(bool enabled) {
   const std::uint32_t blocks = blocks_for(options_.bits_per_second);
   Result<SharedMemory> memory = SharedMemory::create(MemoryLink::footprint(blocks));
   if (!memory) return tl::unexpected(memory.error());
-  std::array<int, 2> pair{};
-  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, pair.data()) != 0)
-    return refused("take a plug at " + path_.string());
-  const Descriptor plugs_bell(pair[1]);
+  auto [media_bell, plugs_media_bell] = open_socket_pair();
+  auto [alarm, plugs_alarm] = open_socket_pair();
+  if (!media_bell || !alarm) return refused("take a plug at " + path_.string());
   auto link = std::make_shared<MemoryLink>(MemoryLink::End::jack, std::move(*memory), blocks, std::move(plug),
-                                           Descriptor(pair[0]));
+                                           std::move(media_bell), std::move(alarm));
   link->set_enabled(enabled);
   const Greeting greeting{.address = options_.address, .blocks = blocks};
-  return send_greeting(socket, greeting, {link->memory_descriptor(), plugs_bell.number()}) ? link : nullptr;
+  return send_greeting(socket, greeting, {link->memory_descriptor(), plugs_media_bell.number(), plugs_alarm.number()})
+             ? link
+             : nullptr;
 }
 
 void Jack::refuse() {

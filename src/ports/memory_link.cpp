@@ -13,10 +13,19 @@ constexpr std::size_t kHeaderBytes = 4096;
 
 }  // namespace
 
+/// What one end writes. A turn changes only the first line, so it costs the other end one miss.
 struct MemoryLink::Flags {
+  alignas(64) std::array<std::atomic<FrameRing::Position>, kRingsEachWay> written;
+  std::array<std::atomic<FrameRing::Position>, kRingsEachWay> read;
+  std::atomic<FrameRing::Position> read_by_standby;
+  std::atomic<TrueTime> alarm;
+
   alignas(64) std::atomic<std::uint32_t> is_disabled;
+  Bell::Flag media_armed;
+  Bell::Flag alarm_armed;
+  std::atomic<FrameRing::Position> no_second_reader;
+
   alignas(64) Bell::Flag control_armed;
-  alignas(64) Bell::Flag media_armed;
 };
 
 std::size_t MemoryLink::footprint(std::size_t blocks) {
@@ -24,7 +33,7 @@ std::size_t MemoryLink::footprint(std::size_t blocks) {
 }
 
 MemoryLink::MemoryLink(End end, SharedMemory memory, std::size_t blocks, Descriptor control_socket,
-                       Descriptor media_socket)
+                       Descriptor media_socket, Descriptor alarm_socket)
     : own_(end),
       peer_(end == End::jack ? End::plug : End::jack),
       memory_(std::move(memory)),
@@ -32,6 +41,7 @@ MemoryLink::MemoryLink(End end, SharedMemory memory, std::size_t blocks, Descrip
       control_socket_(control_socket.number()),
       control_bell_(std::move(control_socket), flags_of(own_).control_armed, flags_of(peer_).control_armed),
       media_bell_(std::move(media_socket), flags_of(own_).media_armed, flags_of(peer_).media_armed),
+      alarm_bell_(std::move(alarm_socket), flags_of(own_).alarm_armed, flags_of(peer_).alarm_armed),
       out_(rings<FrameWriter>(own_)),
       in_(rings<FrameReader>(peer_)),
       second_media_reader_(ring(peer_, kMediaRing), FrameReader::Place::second) {
@@ -43,18 +53,26 @@ MemoryLink::Flags& MemoryLink::flags_of(End end) const {
 }
 
 FrameRing MemoryLink::ring(End writer, std::size_t which) const {
-  constexpr std::size_t kPositions = FrameRing::footprint(0);
-  static_assert(2 * (sizeof(Flags) + kRingsEachWay * kPositions) <= kHeaderBytes);
-  const std::size_t each = blocks_ * FrameRing::kBlockBytes;
+  static_assert(2 * sizeof(Flags) <= kHeaderBytes);
+  Flags& reader = flags_of(writer == own_ ? peer_ : own_);
   const std::size_t number = static_cast<std::size_t>(writer) * kRingsEachWay + which;
-  return {memory_.bytes().subspan(2 * sizeof(Flags) + number * kPositions, kPositions),
-          memory_.bytes().subspan(kHeaderBytes + number * each, each)};
+  return {{&flags_of(writer).written.at(which), &reader.read.at(which),
+           which == kMediaRing ? &reader.read_by_standby : &reader.no_second_reader},
+          &memory_.bytes()[kHeaderBytes + number * FrameRing::kBlockBytes],
+          blocks_,
+          2 * kRingsEachWay};
 }
 
 template <class Side>
 MemoryLink::Rings<Side> MemoryLink::rings(End writer) const {
   return {Side(ring(writer, 0)), Side(ring(writer, kMediaRing)), Side(ring(writer, kMediaRing + 1))};
 }
+
+void MemoryLink::set_alarm(TrueTime at) { flags_of(own_).alarm.store(at, std::memory_order_relaxed); }
+
+TrueTime MemoryLink::alarm() const { return flags_of(own_).alarm.load(std::memory_order_relaxed); }
+
+TrueTime MemoryLink::peers_alarm() const { return flags_of(peer_).alarm.load(std::memory_order_relaxed); }
 
 bool MemoryLink::has_carrier() const {
   return is_enabled_ && flags_of(peer_).is_disabled.load(std::memory_order_relaxed) == 0;
@@ -64,6 +82,21 @@ void MemoryLink::set_enabled(bool enabled) {
   if (std::exchange(is_enabled_, enabled) == enabled) return;
   flags_of(own_).is_disabled.store(enabled ? 0 : 1, std::memory_order_relaxed);
   control_bell_.ring();
+}
+
+void MemoryLink::prefetch_to_send(std::size_t bytes) const {
+  prefetch_to_read(&flags_of(peer_).is_disabled);
+  prefetch_to_read(&flags_of(peer_).alarm);
+  out_.media.prefetch(bytes);
+}
+
+void MemoryLink::forecast(Forecast& forecast, std::size_t bytes_in, std::size_t bytes_out) const {
+  forecast.will_read(&own_, &is_enabled_);
+  forecast.will_write(&flags_of(own_).alarm);
+  in_.media.forecast(forecast, bytes_in);
+  if (bytes_out == 0) return;
+  forecast.will_read(&flags_of(peer_).is_disabled);
+  out_.media.forecast(forecast, bytes_out);
 }
 
 bool MemoryLink::has_hung_up() const {

@@ -1,4 +1,4 @@
-// One end of a link between two processes of one machine: rings of frames each way, two bells, and a carrier.
+// One end of a link between two processes of one machine: rings of frames each way, three bells, and a carrier.
 #pragma once
 
 #include <memory>
@@ -27,7 +27,8 @@ class MemoryLink {
   static std::size_t footprint(std::size_t blocks);
 
   /// `memory` has that footprint. The sockets are connected to the other end's.
-  MemoryLink(End end, SharedMemory memory, std::size_t blocks, Descriptor control_socket, Descriptor media_socket);
+  MemoryLink(End end, SharedMemory memory, std::size_t blocks, Descriptor control_socket, Descriptor media_socket,
+             Descriptor alarm_socket);
 
   Rings<FrameWriter>& out() { return out_; }
   Rings<FrameReader>& in() { return in_; }
@@ -38,9 +39,22 @@ class MemoryLink {
   Bell& control_bell() { return control_bell_; }
   Bell& media_bell() { return media_bell_; }  ///< for both rings of media
 
+  /// A watchdog for a device's first lane, so that its second need not wake to look. The switch rings this bell while
+  /// the time that the device has set is past. It is past at first.
+  Bell& alarm_bell() { return alarm_bell_; }
+  void set_alarm(TrueTime at);
+  TrueTime alarm() const;
+  TrueTime peers_alarm() const;
+
   /// True unless either end has disabled it. A change rings the control bell.
   bool has_carrier() const;
   void set_enabled(bool enabled);
+
+  /// Some time before media of about so many bytes is written, and the bell is rung.
+  void prefetch_to_send(std::size_t bytes) const;
+
+  /// For a first lane's turn that reads and writes media of about so many bytes.
+  void forecast(Forecast& forecast, std::size_t bytes_in, std::size_t bytes_out) const;
 
   /// Whether the other end has closed, or its process has ended. It makes a system call.
   bool has_hung_up() const;
@@ -62,6 +76,7 @@ class MemoryLink {
   int control_socket_;  ///< which the bell owns
   Bell control_bell_;
   Bell media_bell_;
+  Bell alarm_bell_;
   bool is_enabled_ = true;
   Rings<FrameWriter> out_;
   Rings<FrameReader> in_;

@@ -52,18 +52,16 @@ class MemoryPort : public Port {
     (is_media ? has_sent_media_ : is_timing ? has_sent_timing_ : has_sent_control_) = true;
   }
 
+  void expect(std::size_t bytes) final {
+    if (link_) link_->prefetch_to_send(bytes);
+  }
+
   TrueTime flush(TrueTime now) final {
     if (std::exchange(has_sent_media_, false)) link_->media_bell().ring();
     if (std::exchange(has_sent_control_, false)) link_->control_bell().ring();
     if (std::exchange(has_sent_timing_, false)) link_->control_bell().ring(Bell::News::timing);
-    if (!has_news_) return TrueTime::never();
-    // However often the peer rings or plugs in, it gets this much of the switch's time and no more.
-    if (now < news_due_) return news_due_;
-    has_news_ = false;
-    news_due_ = now + kBetweenBells;
-    if (link_) hear_bells();
-    attend(now);
-    return has_news_ ? news_due_ : TrueTime::never();
+    const TrueTime news_due = take_news(now);
+    return link_ ? std::min(news_due, watch_alarm(now)) : news_due;
   }
 
   TrueTime prepare_to_sleep() final {
@@ -122,6 +120,29 @@ class MemoryPort : public Port {
 
  private:
   static constexpr Duration kBetweenBells = 1ms;
+  static constexpr Duration kAlarmGrace = 250us;
+  static constexpr Duration kLateLook = 1ms;
+
+  TrueTime take_news(TrueTime now) {
+    if (!has_news_) return TrueTime::never();
+    // However often the peer rings or plugs in, it gets this much of the switch's time and no more.
+    if (now < news_due_) return news_due_;
+    has_news_ = false;
+    news_due_ = now + kBetweenBells;
+    if (link_) hear_bells();
+    attend(now);
+    return has_news_ ? news_due_ : TrueTime::never();
+  }
+
+  /// The time is the peer's word, so it brings no more turns than the switch's own tick.
+  TrueTime watch_alarm(TrueTime now) {
+    const TrueTime alarm = link_->peers_alarm();
+    if (alarm > now) return alarm_due_ = std::max(alarm, now + kAlarmGrace);
+    // The whole machine may have stalled. Its first lanes would then be slowed down by all their standbys.
+    if (now - kLateLook > std::exchange(alarm_due_, TrueTime::never())) return now + kAlarmGrace;
+    if (link_->alarm_bell().is_armed()) link_->alarm_bell().ring();
+    return TrueTime::never();
+  }
 
   std::array<FrameReader*, 3> readers() const {
     return {&link_->in().control, &link_->in().media, &link_->in().standby_media};
@@ -165,6 +186,7 @@ class MemoryPort : public Port {
   bool has_sent_timing_ = false;
   bool has_news_ = false;
   TrueTime news_due_;
+  TrueTime alarm_due_ = TrueTime::never();
   std::uint64_t losses_ = 0;
   std::optional<Poller::Watch> control_watch_;
   std::optional<Poller::Watch> media_watch_;

@@ -46,13 +46,13 @@ Result<> Plug::hear_greeting() {
     return fail("the switch at {} does not let user {} in; name that user when the switch starts", where, geteuid());
   Result<SharedMemory> memory = SharedMemory::map(std::move(heard.descriptors[0]));
   if (!memory) return fail("{}: {}", where, memory.error().message);
-  if (!heard.descriptors[1] || greeting.blocks < 2 || greeting.blocks > FrameRing::kMostBlocks ||
+  if (!heard.descriptors[2] || greeting.blocks < 2 || greeting.blocks > FrameRing::kMostBlocks ||
       memory->bytes().size() != MemoryLink::footprint(greeting.blocks)) {
     return fail("the switch at {} sent a greeting that makes no sense", where);
   }
   address_ = greeting.address;
   link_ = std::make_shared<MemoryLink>(MemoryLink::End::plug, std::move(*memory), greeting.blocks, std::move(socket),
-                                       std::move(heard.descriptors[1]));
+                                       std::move(heard.descriptors[1]), std::move(heard.descriptors[2]));
   return {};
 }
 

@@ -37,6 +37,9 @@ class Port {
   /// ignores it. Without carrier the frame is dropped.
   virtual void send(Bytes frame, TrueTime at, platform::StampTag tag) = 0;
 
+  /// Media of about `bytes` in all is to be sent in this turn, so the port may ask for the memory that it will need.
+  virtual void expect(std::size_t /*bytes*/) {}
+
   /// Sends off what it has gathered, and runs its timers. Returns when it next needs a turn for those.
   virtual TrueTime flush(TrueTime now) = 0;
 

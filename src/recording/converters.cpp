@@ -70,7 +70,7 @@ bool Converters::capture(const media::Stream& sent, media::PacketNumber packet, 
   const Duration age = now.reading + cadence.head_start(now.renumbering) - cadence.send_time(packet);
   if (age < 0ns || age > cadence.deadline(0, kCaptureBuffer) - ShowTime{}) return false;
 
-  const StreamId stream = known_ || records_packets_ ? numbers_.of(sent) : 0;
+  const StreamId stream = known_ || records_packets_ ? number_of(sent) : 0;
   if (known_ && !content.empty()) {
     known_->render(meant_by(stream), sent.format, packet, cadence.stamp(packet), content);
     if (media::is_foreign(stream)) note_test_signal(stream, now.at);
@@ -89,7 +89,7 @@ Outcome Converters::judge(const media::Block& block, StreamId stream) {
 
 bool Converters::play(const media::Block& block) {
   const bool is_recorded = records_packets_ || tapped_;
-  const StreamId stream = is_recorded ? numbers_.of(block.route.stream) : 0;
+  const StreamId stream = is_recorded ? number_of(block.route.stream) : 0;
   const Outcome content = is_recorded ? judge(block, stream) : Outcome::unchecked;
   const WordClock::Tick now = clock_.tick();
   const bool in_time = now.reading < block.fire_time();

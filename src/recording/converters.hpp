@@ -1,6 +1,7 @@
 // Records what really went into a device's inputs and came out of its outputs, and when.
 #pragma once
 
+#include "base/forecast.hpp"
 #include "evidence/records.hpp"
 #include "evidence/stream_numbers.hpp"
 #include "platform/converters.hpp"
@@ -41,6 +42,17 @@ class Converters final : public platform::Converters {
   void set_tone(media::OutputId output, const media::Tone& tone) override;
   std::optional<ShowTime> read_clock() override { return clock_.tick().reading; }
 
+  /// For a turn like the last.
+  void forecast(Forecast& forecast) const {
+    forecast.will_use(*this, 2 * kCacheLineBytes);
+    forecast.will_use(clock_, 1);
+    forecast.will_use(evidence_, 1);
+    for (const Numbered& each : recent_) {
+      if (known_ != nullptr && each.ssrc != 0) known_->forecast(forecast, each.number);
+    }
+    forecast.will_use(recent_);
+  }
+
   /// For a sink that reads no record of a packet. Before the first.
   void omit_packets() { records_packets_ = false; }
 
@@ -48,6 +60,20 @@ class Converters final : public platform::Converters {
   void set_meanings(std::vector<show::Meaning> meanings) { meanings_ = std::move(meanings); }
 
  private:
+  struct Numbered {
+    std::uint32_t ssrc = 0;
+    StreamId number = 0;
+  };
+
+  /// Most devices have few streams, and then need not look into the manifest's cold table.
+  StreamId number_of(const media::Stream& stream) {
+    const std::uint32_t ssrc = media::ssrc_of(stream);
+    if (ssrc == 0 || media::is_foreign(stream.id)) return numbers_.of(stream);
+    for (const Numbered& each : recent_) {
+      if (each.ssrc == ssrc) return each.number;
+    }
+    return (recent_[replaced_++ % recent_.size()] = {ssrc, numbers_.of(ssrc)}).number;
+  }
   StreamId meant_by(StreamId stream) const;
   void note_test_signal(StreamId stream, TrueTime at);
   evidence::Outcome judge(const media::Block& block, StreamId stream);
@@ -63,6 +89,8 @@ class Converters final : public platform::Converters {
   bool tapped_;
   bool records_packets_ = true;
   bool muted_ = false;
+  std::uint8_t replaced_ = 0;
+  std::array<Numbered, 4> recent_{};
   std::vector<media::OutputLevel> levels_;
   std::vector<show::Meaning> meanings_;
   std::array<StreamId, 64> with_test_signal_{};  ///< the first streams that the manifest lacks and that were given it

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/bytes.hpp"
+#include "base/forecast.hpp"
 #include "media/route.hpp"
 #include "media/sample_time.hpp"
 
@@ -15,6 +16,9 @@ class KnownContent {
   /// Safe in real time.
   virtual void render(StreamId stream, const media::Format& format, media::PacketNumber packet, media::SampleTime stamp,
                       MutableBytes content) const = 0;
+
+  /// For a turn that renders `stream`.
+  virtual void forecast(Forecast& /*forecast*/, StreamId /*stream*/) const {}
 };
 
 }  // namespace corvane::recording

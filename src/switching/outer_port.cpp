@@ -22,6 +22,11 @@ constexpr Duration kLongestPause = 100ms;
 
 constexpr std::size_t kUsualBurst = 64;
 
+/// A port's frames wait for the end of the turn, while its memory comes from the host's core.
+constexpr std::size_t kMostGathered = 8;
+constexpr std::size_t kMostExpected = 2048;
+constexpr std::size_t kRingOverhead = 32;
+
 }  // namespace
 
 OuterPort::OuterPort(ports::Port& port, PortId id, const fabric::PortSpec& spec, fabric::PortBank& bank,
@@ -67,15 +72,22 @@ void OuterPort::arrived(Bytes bytes, TrueTime at) {
 
 void OuterPort::send(fabric::Frame&& frame, TrueTime arrives, std::uint32_t tag, TrueTime now) {
   const TrueTime wholly_in = is_on_real_line_ ? arrives : arrives + line_time(frame.size());
-  if (wholly_in <= now && held_.next() > wholly_in) return port_.send(frame.bytes(), arrives, tag);
+  if (held_.empty()) port_.expect(std::max(sent_in_last_turn_, frame.size()));
   held_.push({wholly_in, arrives, std::move(frame), tag});
+  if (held_.size() >= kMostGathered) send_held(now);
+}
+
+void OuterPort::send_held(TrueTime now) {
+  while (held_.next() <= now) {
+    const Held held = held_.pop();
+    sent_in_turn_ += held.frame.size() + kRingOverhead;
+    port_.send(held.frame.bytes(), held.first_bit, held.tag);
+  }
 }
 
 TrueTime OuterPort::flush(TrueTime now) {
-  while (held_.next() <= now) {
-    const Held held = held_.pop();
-    port_.send(held.frame.bytes(), held.first_bit, held.tag);
-  }
+  send_held(now);
+  if (sent_in_turn_ > 0) sent_in_last_turn_ = std::min(std::exchange(sent_in_turn_, 0), kMostExpected);
   return std::min({port_.flush(now), held_.next(), host_queue_ ? host_queue_->next_transmission() : TrueTime::never()});
 }
 

@@ -44,6 +44,7 @@ class OuterPort final : private ports::Port::Receiver {
     std::uint32_t tag = 0;
   };
 
+  void send_held(TrueTime now);
   void arrived(Bytes bytes, TrueTime at) override;
   void departed(platform::StampTag tag, TrueTime at) override { bank_.stamp_departure({at, id_, tag}); }
   Duration line_time(std::size_t size) const { return Duration{wire::line_size(size) * picoseconds_per_byte_ / 1000}; }
@@ -64,6 +65,8 @@ class OuterPort final : private ports::Port::Receiver {
   TrueTime quiet_from_;
   Intake* intake_ = nullptr;
   fabric::TimedQueue<Held> held_;
+  std::size_t sent_in_turn_ = 0;  ///< in bytes
+  std::size_t sent_in_last_turn_ = 0;
 };
 
 }  // namespace corvane::switching

@@ -36,6 +36,23 @@ TEST(RecordMerger, HoldsARecordUntilAStalledThreadHasPassedItsTime) {
   EXPECT_THAT(dates.all, ElementsAre(5, 15, 20, 40, 50));
 }
 
+TEST(RecordMerger, WaitsAgainForAThreadThatWasIdleOnceItSaysThatItIsBusy) {
+  RecordMerger merger(3);
+  Dates dates;
+  merger.input(2).write(progress_mark(TrueTime::never()));
+  merger.input(1).write({{20}, Captured{}});
+  merger.release(dates);
+  merger.input(1).write({{40}, Captured{}});
+  merger.input(2).write(progress_mark({10}));
+  merger.release(dates);
+  EXPECT_THAT(dates.all, ElementsAre(20));
+
+  merger.input(2).write({{30}, Captured{}});
+  merger.input(2).write(progress_mark(TrueTime::never()));
+  merger.release(dates);
+  EXPECT_THAT(dates.all, ElementsAre(20, 30, 40));
+}
+
 TEST(RecordMerger, ThatCouldWaitNoLongerForControlGivesNoReadingOfTheClockAnotherDate) {
   RecordMerger merger(2);
   Dates dates;

@@ -15,9 +15,9 @@ TEST(CopyCheck, SeesOneChangedBitInAnyByteOfSilenceOfAnyLength) {
     for (std::size_t at = 0; at < size; ++at) {
       std::vector<std::uint8_t> forged = silence;
       forged[at] ^= 1U << at % 8;
-      ASSERT_TRUE(check.agrees(Leg::red, ++packet, silence, {}));
-      ASSERT_TRUE(check.agrees(Leg::red, packet, silence, {}));
-      missed += check.agrees(Leg::blue, packet, forged, {});
+      ASSERT_TRUE(check.agrees(Leg::red, ++packet, content_digest(silence), {}));
+      ASSERT_TRUE(check.agrees(Leg::red, packet, content_digest(silence), {}));
+      missed += check.agrees(Leg::blue, packet, content_digest(forged), {});
     }
   }
   EXPECT_LE(missed, 1) << "the key is random, so one pair in 2^31 has equal digests";

@@ -281,6 +281,33 @@ TEST_F(AMemoryLeg, SparesTheStandbyAllThatTheFirstLaneHasFinishedWith) {
   EXPECT_THAT(collect(standby), ElementsAre(Arrival{3, 7}));
 }
 
+TEST_F(AMemoryLeg, HasItsSwitchWakeAStandbyThatHoldsNoneOfTheRingBack) {
+  leg.join(kStream, kOther);
+  EXPECT_EQ(standby.alarm(), TrueTime::never());
+  start_switch();
+  EXPECT_EQ(standby.alarm(), TrueTime{});
+  first.set_alarm({700});
+  EXPECT_EQ(std::pair(standby.alarm(), link->peers_alarm()), std::pair(TrueTime{700}, TrueTime{700}));
+  link->out().media.write({5}, frame_of(kOther, kStream, 1));
+  collect(standby);
+
+  std::vector<pollfd> watched;
+  standby.watch_alarm(watched);
+  for (int each = 0; each < 300'000; ++each) {
+    link->out().media.write({6}, frame_of(kOther, kStream, 2));
+    if (each % 100 == 99) collect(first);
+  }
+  EXPECT_EQ(link->out().media.overwritten(), 0U);
+  link->out().media.write({7}, frame_of(kOther, kStream, 3));
+  link->alarm_bell().ring();
+  wait_for(watched, 0ns);
+  EXPECT_NE(watched.at(0).revents, 0);
+  standby.end_alarm_watch(watched);
+  wait_for(watched, 0ns);
+  EXPECT_EQ(watched.at(0).revents, 0);
+  EXPECT_THAT(collect(standby), ElementsAre(Arrival{3, 7}));
+}
+
 TEST_F(AMemoryLeg, SendsEachLanesPacketsByARingOfItsOwnAndWakesTheSwitch) {
   start_switch();
   link->media_bell().arm();

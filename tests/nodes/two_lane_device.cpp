@@ -20,7 +20,12 @@ LocalTime TwoLaneDevice::take_turn(std::size_t lane, LocalTime at) {
   tasks_[lane]->begin_turn(at);
   for (LocalTime& read = lanes_[lane].read_until; read < at;) deliver(*tasks_[lane], read += kTick);
   if (lane == 0 && shares_ring_) committed_.set(at);
-  return tasks_[lane]->run();
+  const LocalTime due = tasks_[lane]->run();
+  if (lane == 0 && watching_switch_) {
+    forecast_.clear();
+    engine_.forecast(forecast_);
+  }
+  return due;
 }
 
 LocalTime TwoLaneDevice::run_sleeping_lane() {
@@ -28,16 +33,30 @@ LocalTime TwoLaneDevice::run_sleeping_lane() {
   const LocalTime at = now();
   const bool has_packets = has_arrivals(lane.read_until, at);
   if (lane.is_woken.exchange(false) || at >= lane.due || (has_packets && !is_resting_)) {
-    is_resting_ = has_packets;
+    is_resting_ = has_packets || watching_switch_;
     lane.due = std::min(take_turn(0, at), at + (is_resting_ ? platform::longest_rest(kLatency) : 50ms));
     schedule_.note_sleep(at, lane.due, false);
+    for (const Leg leg : kLegs) {
+      if (watching_switch_) alarms_[leg].set(std::max(lane.due, now()) + platform::kOverdue);
+    }
   }
   return at + kTick;
+}
+
+bool TwoLaneDevice::sleeps_until_alarm(LocalTime at) {
+  if (!watching_switch_) return false;
+  if (!is_alarm_armed_) is_alarm_armed_ = std::min(alarms_.red.get(), alarms_.blue.get()) > at;
+  if (!is_alarm_armed_) return false;
+  if (alarms_[*watching_switch_].get() > at && !lanes_[1].is_woken) return true;
+  is_alarm_armed_ = false;
+  lanes_[1].is_woken = true;
+  return false;
 }
 
 LocalTime TwoLaneDevice::run_watching_standby() {
   Lane& lane = lanes_[1];
   const LocalTime at = now();
+  if (sleeps_until_alarm(at)) return at + kTick;
   const bool is_woken = lane.is_woken.exchange(false);
   if (!is_woken && at < lane.due) return at + kTick;
   lane.read_until = std::max(lane.read_until, committed_.get());

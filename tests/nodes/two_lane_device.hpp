@@ -37,6 +37,13 @@ class TwoLaneDevice final : media::ReceiverActions {
   /// As on a memory port: the first lane sleeps, and the standby takes only what that has left when it is overdue.
   void share_one_ring() { shares_ring_ = true; }
 
+  /// The same, but the first lane always rests, and the standby sleeps until a switch finds that lane's alarm past.
+  /// Only the switch of `leg` is running.
+  void leave_standby_to_switch(Leg leg) {
+    share_one_ring();
+    watching_switch_ = leg;
+  }
+
   LocalTime run_lane(std::size_t lane) {
     if (shares_ring_) return lane == 0 ? run_sleeping_lane() : run_watching_standby();
     const LocalTime at = now();
@@ -119,6 +126,7 @@ class TwoLaneDevice final : media::ReceiverActions {
   }
   LocalTime run_sleeping_lane();
   LocalTime run_watching_standby();
+  bool sleeps_until_alarm(LocalTime at);
   LocalTime take_turn(std::size_t lane, LocalTime at);
   void wake_player() override { lanes_[0].is_woken = lanes_[1].is_woken = true; }
   bool has_arrivals(LocalTime from, LocalTime to) const;
@@ -142,6 +150,10 @@ class TwoLaneDevice final : media::ReceiverActions {
   bool shares_ring_ = false;
   platform::LaneSchedule schedule_;
   Shared<LocalTime> committed_{kNoon};  ///< by the first lane, which has finished with all that arrived until then
+  std::optional<Leg> watching_switch_;
+  PerLeg<Shared<LocalTime>> alarms_{Shared<LocalTime>(), Shared<LocalTime>()};
+  Forecast forecast_;  ///< made so that the sanitizers see what it reads
+  bool is_alarm_armed_ = false;
   bool is_resting_ = false;
   Duration look_interval_{};
 

@@ -63,6 +63,30 @@ TEST(SeededLanes, LoseNothingAndKeepEveryCueWhenTheStandbyWorksOnlyForAnOverdueF
   expect_no_loss_while_either_stalls(true);
 }
 
+TEST(SeededLanes, LoseNothingAndKeepEveryCueWhenOneSwitchWakesTheStandby) {
+  for (std::uint64_t seed = 0; seed < seeds() / 2; ++seed) {
+    SCOPED_TRACE(seed);
+    TwoLaneDevice device(seed);
+    device.is_scattered = seed % 4 < 2;
+    device.leave_standby_to_switch(kLegs[seed % 2]);
+    run(device, seed, {.stalls_one_at_a_time = true, .lead = 2ms});
+    const TwoLaneDevice::Verdict verdict = device.judge();
+    ASSERT_EQ(verdict.fault, "");
+    ASSERT_EQ(std::tuple(verdict.silent, verdict.gaps, verdict.unsent), std::tuple(0, 0, 0));
+    for (const TwoLaneDevice::Patch& patch : device.patches) ASSERT_EQ(patch.stamp, patch.wanted);
+    ASSERT_GT(device.takeovers(), 0u);
+  }
+}
+
+TEST(SeededLanes, PlayNothingWrongAndCountEveryGapWhenASwitchWakesTheStandbyAndAllStall) {
+  for (std::uint64_t seed = 0; seed < seeds() / 2; ++seed) {
+    TwoLaneDevice device(seed);
+    device.leave_standby_to_switch(Leg::blue);
+    run(device, seed, {.with_delays = seed % 2 == 0, .lead = -2ms});
+    ASSERT_EQ(device.judge().fault, "") << "seed " << seed;
+  }
+}
+
 TEST(SeededLanes, LoseNothingOfAForeignStreamWhileEitherOneStalls) {
   for (std::uint64_t seed = 0; seed < seeds() / 2; ++seed) {
     SCOPED_TRACE(seed);
@@ -303,6 +327,13 @@ TEST(LanesOnThreads, PlayNothingWrongAndCountEveryGap) {
     run_on_threads(device);
     EXPECT_EQ(device.judge().fault, "");
   }
+}
+
+TEST(LanesOnThreads, PlayNothingWrongAndCountEveryGapWhenASwitchWakesTheStandby) {
+  TwoLaneDevice device(1);
+  device.leave_standby_to_switch(Leg::red);
+  run_on_threads(device);
+  EXPECT_EQ(device.judge().fault, "");
 }
 
 TEST(LanesOnThreads, PlayNothingWrongAndCountEveryGapOfOneRing) {

@@ -143,6 +143,35 @@ TEST_F(MemoryPorts, TimingRingsOnlyAPlugThatHasAskedForIt) {
   EXPECT_TRUE(rings(Bell::News::other, frame_to({kHost, wire::kControlPort})));
 }
 
+TEST_F(MemoryPorts, AnAlarmRingsOnceItsTimeIsPastAndCannotHurryTheSwitch) {
+  Plug plug(path);
+  ASSERT_TRUE(plug_in(plug));
+  MemoryLink& link = *plug.link();
+  turn(*port);
+  link.alarm_bell().arm();
+  link.set_alarm(now + 1ns);
+  EXPECT_EQ(port->flush(now), now + 250us);
+  link.set_alarm(now + 3ms);
+  EXPECT_EQ(port->flush(now), now + 3ms);
+  EXPECT_FALSE(is_ringing(link.alarm_bell()));
+  EXPECT_EQ(port->flush(now + 3ms), TrueTime::never());
+  EXPECT_TRUE(is_ringing(link.alarm_bell()));
+}
+
+TEST_F(MemoryPorts, ASwitchThatWasHeldUpItselfGivesALaneAMomentBeforeItRingsTheAlarm) {
+  Plug plug(path);
+  ASSERT_TRUE(plug_in(plug));
+  MemoryLink& link = *plug.link();
+  turn(*port);
+  link.alarm_bell().arm();
+  link.set_alarm(now + 2ms);
+  port->flush(now);
+  EXPECT_EQ(port->flush(now + 20ms), now + 20'250us);
+  EXPECT_FALSE(is_ringing(link.alarm_bell()));
+  port->flush(now + 20'250us);
+  EXPECT_TRUE(is_ringing(link.alarm_bell()));
+}
+
 TEST_F(MemoryPorts, APlugThatNeverReadsItsBellCannotBlockTheSwitch) {
   Plug plug(path);
   ASSERT_TRUE(plug_in(plug));

@@ -1,8 +1,8 @@
-#include "rig/record_ring.hpp"
+#include "evidence/record_ring.hpp"
 
 #include <array>
 
-namespace corvane::rig {
+namespace corvane::evidence {
 namespace {
 
 struct [[gnu::packed]] Head {
@@ -11,7 +11,7 @@ struct [[gnu::packed]] Head {
 };
 
 template <class Kind>
-void read_fact(Bytes bytes, evidence::Fact& fact) {
+void read_fact(Bytes bytes, Fact& fact) {
   fact = take_value<Kind>(bytes);
 }
 
@@ -20,23 +20,26 @@ constexpr auto readers_of(std::type_identity<std::variant<Kinds...>>) {
   return std::array{&read_fact<Kinds>...};
 }
 
-constexpr auto kReaders = readers_of(std::type_identity<evidence::Fact>{});
+constexpr auto kReaders = readers_of(std::type_identity<Fact>{});
 
 }  // namespace
 
-void RecordWriter::write(const evidence::Record& record) {
+bool RecordWriter::push(const Record& record) {
   const Head head{record.at.ns, static_cast<std::uint8_t>(record.fact.index())};
-  std::visit([&](const auto& fact) { ring_.write(bytes_of(head), bytes_of(fact)); }, record.fact);
+  return std::visit([&](const auto& fact) { return ring_.write(bytes_of(head), bytes_of(fact)); }, record.fact);
 }
 
-void read_records(Ring ring, evidence::Sink& sink) {
-  evidence::Record record;
+std::size_t read_records(MessageRing ring, Sink& sink) {
+  Record record;
+  std::size_t count = 0;
   ring.read([&](Bytes message) {
     const auto head = take_value<Head>(message);
     record.at = {head.at};
     kReaders.at(head.kind)(message, record.fact);
     sink.write(record);
+    ++count;
   });
+  return count;
 }
 
-}  // namespace corvane::rig
+}  // namespace corvane::evidence

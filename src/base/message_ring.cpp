@@ -1,18 +1,18 @@
-#include "rig/ring.hpp"
+#include "base/message_ring.hpp"
 
 #include <algorithm>
 #include <utility>
 
-namespace corvane::rig {
+namespace corvane {
 
-std::size_t Ring::footprint(std::size_t bytes) {
+std::size_t MessageRing::footprint(std::size_t bytes) {
   return sizeof(Shared) + (bytes + alignof(Shared) - 1) / alignof(Shared) * alignof(Shared);
 }
 
-Ring::Ring(MutableBytes memory)
+MessageRing::MessageRing(MutableBytes memory)
     : shared_(reinterpret_cast<Shared*>(memory.data())), space_(memory.subspan(sizeof(Shared))) {}
 
-bool Ring::write(Bytes head, Bytes body) {
+bool MessageRing::write(Bytes head, Bytes body) {
   const auto length = static_cast<Length>(head.size() + body.size());
   std::uint64_t written = shared_->written.load(std::memory_order_relaxed);
   const std::uint64_t read = shared_->read.load(std::memory_order_acquire);
@@ -40,19 +40,26 @@ bool Ring::write(Bytes head, Bytes body) {
   return true;
 }
 
-void Ring::foresee_reading(Forecast& forecast, std::size_t bytes) const {
+void MessageRing::foresee_reading(Forecast& forecast, std::size_t bytes) const {
   forecast.will_read(&shared_->written);
   forecast.will_read(space_.data(), bytes);
   if (bytes > 0) forecast.will_write(&shared_->read);
 }
 
-void Ring::foresee_writing(Forecast& forecast, std::size_t bytes) const {
+void MessageRing::foresee_writing(Forecast& forecast, std::size_t bytes) const {
   forecast.will_read(&shared_->read);
   if (bytes > 0) forecast.will_write(&shared_->written);
   forecast.will_write(space_.data(), bytes);
 }
 
-std::uint64_t Ring::prefetch(std::uint64_t from, std::uint64_t until) const {
+void MessageRing::foresee_appending(Forecast& forecast, std::size_t bytes) const {
+  const std::size_t offset = shared_->written.load(std::memory_order_relaxed) % space_.size();
+  forecast.will_read(&shared_->read);
+  forecast.will_write(&shared_->written);
+  forecast.will_write(&space_[offset], std::min(bytes, space_.size() - offset));
+}
+
+std::uint64_t MessageRing::prefetch(std::uint64_t from, std::uint64_t until) const {
   if (from >= until) return from;
   for (std::size_t offset = from % space_.size(); from < until; from += alignof(Shared), offset += alignof(Shared)) {
     if (offset >= space_.size()) offset -= space_.size();
@@ -61,7 +68,7 @@ std::uint64_t Ring::prefetch(std::uint64_t from, std::uint64_t until) const {
   return from;
 }
 
-Bytes Ring::take(std::uint64_t& position) const {
+Bytes MessageRing::take(std::uint64_t& position) const {
   const std::size_t offset = position % space_.size();
   Bytes slot = space_.subspan(offset);
   const auto length = take_value<Length>(slot);
@@ -70,4 +77,4 @@ Bytes Ring::take(std::uint64_t& position) const {
   return slot.first(length);
 }
 
-}  // namespace corvane::rig
+}  // namespace corvane
