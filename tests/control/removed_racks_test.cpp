@@ -7,7 +7,9 @@ namespace {
 /// Its client has not heard that the patch was acknowledged.
 class APatchAtARemovedRack : public AtTheDesk {
  protected:
-  APatchAtARemovedRack() {
+  explicit APatchAtARemovedRack(std::size_t controllers = 1) : AtTheDesk(small_plant(3), controllers) {
+    for (std::size_t other = 1; other < controllers; ++other) model.controller(other).power_off();
+    model.run_for(controllers > 1 ? 5s : 0s);
     patch.ticket = desk().ticket();
     EXPECT_EQ(ask(patch).outcome, Outcome::acknowledged);
     const Blob file = model.edited_file([](Plant& plant) {
@@ -31,6 +33,21 @@ class APatchAtARemovedRack : public AtTheDesk {
 TEST_F(APatchAtARemovedRack, KeepsItsOutcomeIfTheRackIsHeardAfterTheKeepers) {
   model.run_for(2s);
   EXPECT_EQ(retry(patch), Outcome::unavailable);
+  model.node(0).cut = {};
+  model.run_for(2s);
+  EXPECT_EQ(retry(patch), Outcome::acknowledged);
+}
+
+class APatchAtARackThatAnotherLeaderRemoved : public APatchAtARemovedRack {
+ protected:
+  APatchAtARackThatAnotherLeaderRemoved() : APatchAtARemovedRack(2) {}
+};
+
+TEST_F(APatchAtARackThatAnotherLeaderRemoved, KeepsItsOutcomeThoughTheRackReportsOnlyToThatLeader) {
+  model.controller(0).power_off();
+  model.store().contents = {};
+  model.controller(leader = 1).power_on();
+  model.run_for(10s);
   model.node(0).cut = {};
   model.run_for(2s);
   EXPECT_EQ(retry(patch), Outcome::acknowledged);

@@ -643,10 +643,11 @@ void Receivers::schedule(Uid receiver, LocalTime when) {
   if (when != LocalTime::never()) agenda_.insert({when, receiver});
 }
 
-/// The status that tells of a new session or version may have been lost. A removed device is only answered.
+/// The status that tells of a new session or version may have been lost. A removed device may have receipts that the
+/// store lacks, and reports only to the controller that asked last. Once it has been heard, it is only answered.
 LocalTime Receivers::poll_due(const Mirror& mirror, LocalTime now) const {
   const StatusLink& link = mirror.link();
-  if (mirror.device().removed && !link.is_prompted()) return LocalTime::never();
+  if (mirror.device().removed && mirror.has_been_live() && !link.is_prompted()) return LocalTime::never();
   return link.due(!mirror.is_live() || !runs_the_show(mirror) ||
                   (link.reachable(now) && link.status()->catch_up != catch_up_of(mirror)));
 }
