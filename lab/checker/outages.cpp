@@ -3,6 +3,7 @@
 #include <set>
 
 #include "checker/limits.hpp"
+#include "checker/running_versions.hpp"
 #include "evidence/doubt.hpp"
 
 namespace corvane::checker {
@@ -98,7 +99,7 @@ Grounds grounds_of(const CheckContext& context, NodeId node) {
   const Duration lag = order_lag(context.report.manifest);
   Grounds grounds;
   grounds["fault"] = history.off() + history.frozen;
-  grounds["not-in-show"] = history.not_in_show;
+  grounds["not-in-show"] = history.not_in_show + rebirths_of(context, node);
   grounds["recovery"] = prolonged(history.off(), lag) + prolonged(history.frozen, lag + kBacklog);
   return grounds;
 }

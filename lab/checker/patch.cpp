@@ -7,7 +7,6 @@
 #include "checker/limits.hpp"
 #include "checker/outages.hpp"
 #include "checker/passage.hpp"
-#include "checker/running_versions.hpp"
 #include "checker/words.hpp"
 
 namespace corvane::checker {
@@ -287,8 +286,8 @@ void PatchJudge::judge_silence(const Piece& piece) {
   });
   // A box that leaves the show, or starts again as another node, stops at once. So the stamps of its last latency never
   // fall due.
-  const Spans absent = (context_.history.node(rack_.node).not_in_show + changes_of_uid(context_, rack_.node)) &
-                       between(start_of(piece.time), end_of(piece.time) + 3s);
+  const Spans absent =
+      grounds_of(context_, rack_.node)["not-in-show"] & between(start_of(piece.time), end_of(piece.time) + 3s);
   const Spans never_due = mapped(absent, [&](Span span) {
     return Span{stamp_at(start_of(span) - latency_ - kLeaving), stamp_at(start_of(span))};
   });

@@ -173,12 +173,24 @@ VersionTimes times_in_use(const CheckContext& context, NodeId node, const Spans&
   return running;
 }
 
-/// A store founds a show only while it hears no box that runs one.
+/// Whether the crew was waiting for a keep or a reset then. No controller records those until it has a show.
+bool crew_insisted(const CheckContext& context, TrueTime at) {
+  return std::ranges::any_of(context.requests.told(), [&](const auto& each) {
+    const auto is_its = [&](const Request& it) {
+      return it.head.request == each.second.request && it.accepted >= at &&
+             (it.head.deed == evidence::Deed::keep || it.head.deed == evidence::Deed::reset);
+    };
+    return each.first - each.second.took <= at && std::ranges::any_of(context.requests.all(), is_its);
+  });
+}
+
+/// A store founds a show only while it hears no box that runs one, unless the crew insists.
 void judge_foundings(CheckContext& context) {
   for (const Lineage::Version* version : context.lineage.all()) {
     if (!version->ancestors.empty() || !version->led_by || is_of_another_show(context, version->id)) continue;
     const auto is_earlier = [&](VersionId it) { return it != version->id && !is_of_another_show(context, it); };
     if (first_heard(context, version->led - kCatchingUp, is_earlier) > version->led) continue;
+    if (crew_insisted(context, version->led)) continue;
     context.report[Promise::keep].add(
         {version->led, context.name(*version->led_by), "made its file the show, though it could hear the plant's own"});
   }
@@ -370,11 +382,15 @@ bool knows_the_box(const CheckContext& context, VersionId version, NodeId node) 
   });
 }
 
-Spans changes_of_uid(const CheckContext& context, NodeId cables) {
+Spans rebirths_of(const CheckContext& context, NodeId cables) {
   Spans instants;
   if (!context.said_runs.contains(cables)) return instants;
-  for (Uid uid = 0; const auto& [at, said] : context.said_runs.at(cables)) {
-    if (std::exchange(uid, said.node) != said.node) instants += at.ns;
+  const NodeHistory& history = context.history.node(cables);
+  const auto& words = context.said_runs.at(cables);
+  for (auto last = words.begin(), next = last; next != words.end(); last = next++) {
+    if (last->second.node != next->second.node && history.life_at(last->first) == history.life_at(next->first) &&
+        has_a_new_uid(context, cables, cables, last->second.version, next->second.version))
+      instants += next->first.ns;
   }
   return instants;
 }

@@ -36,8 +36,8 @@ bool knows_the_box(const CheckContext& context, evidence::VersionId version, Nod
 bool is_born_again(const CheckContext& context, evidence::VersionId earlier, evidence::VersionId later,
                    Lineage::Thing thing);
 
-/// The instants at which the box said that it had another uid than before.
-Spans changes_of_uid(const CheckContext& context, NodeId cables);
+/// The instants at which a running box started again as another node, having missed the versions that lacked it.
+Spans rebirths_of(const CheckContext& context, NodeId cables);
 
 /// Whether the box on `cables` rightly fills `place` as another node under the `later` version, and so has no table.
 bool has_a_new_uid(const CheckContext& context, NodeId cables, NodeId place, evidence::VersionId earlier,

@@ -6,7 +6,6 @@
 #include "checker/exemptions.hpp"
 #include "checker/limits.hpp"
 #include "checker/passage.hpp"
-#include "checker/running_versions.hpp"
 #include "checker/words.hpp"
 
 namespace corvane::checker {
@@ -29,7 +28,12 @@ Spans times_untold(const CheckContext& context, NodeId node) {
 
 /// A box that is given another uid starts again as that node, with no time.
 bool starts_as_another_node(const CheckContext& context, const Moment& moment, NodeId node) {
-  return !moment.claims[node].has_time && intersects(changes_of_uid(context, node), between(moment.from, moment.until));
+  if (moment.claims[node].has_time || !context.said_runs.contains(node)) return false;
+  Uid uid = 0;
+  return std::ranges::any_of(context.said_runs.at(node), [&](const auto& each) {
+    const auto& [at, said] = each;
+    return std::exchange(uid, said.node) != said.node && moment.from <= at && at < moment.until;
+  });
 }
 
 }  // namespace

@@ -1,0 +1,90 @@
+"""Late steps of tables and stores. Each honest night stands beside the nearest dishonest one."""
+
+import pytest
+from forgery import SECOND
+from test_check_edges import EMPTY, answer_at
+from test_check_lost_copies import mute
+from test_check_rare_nights import WITHOUT_AMP
+from test_check_requests import SHOW, add, end_as, forget_requests, id_at, night, off
+from test_check_restores import crew
+from test_check_steps import UNASKED, assert_caught
+from test_check_versions import APPLY
+
+AWAY = crew(3, "cut", ', for = "7s", node = "amp", traffic = "control"')
+
+
+@pytest.mark.parametrize("is_taken_again", [True, False])
+def test_a_mute_that_both_copies_have_lost_may_come_early_only_if_it_is_taken_again(tmp_path, is_taken_again):
+    forged = night(tmp_path, mute(3, "true"), off(5, 0.5, "amp", EMPTY), off(5, 0.5, "control", EMPTY), mute(11, "true"))
+    [took] = [step for step in forged.find("amp", "table-step", 11) if step[2] == "took"]
+    if is_taken_again:
+        took[4] = id_at(forged, 3)
+    forget_requests(forged, 11, 12)
+    [level] = forged.find("amp", "level", 11)
+    level[0] -= SECOND
+    level[6] -= 48_000
+    if is_taken_again:
+        forged.check().assert_holds("play", "ack", "keep")
+    else:
+        assert_caught(forged, "was muted, unlike its table")
+
+
+@pytest.mark.parametrize("leader", ["control", "other"])
+def test_a_rack_takes_only_the_try_of_the_store_that_it_has_attached_to(tmp_path, leader):
+    show = SHOW.replace('name = "control"', 'name = ["control", "other"]')
+    forged = night(tmp_path, off(0.3, 2, "other"), add(9, "click"), show=show)
+    forged.add("conductor", 0, "separate-stores")
+    request = id_at(forged, 9)
+    end_as(forged, request, "superseded")
+    forged.add("other", 9 * SECOND - 1, *forged.find("control", "request")[0][1:])
+    forged.add("other", 9 * SECOND - 1, "reply", request, 0, "pending", "-", "-")
+    [uid] = [node["uid"] for node in forged.manifest["show"]["nodes"] if node["name"] == leader]
+    for step in forged.find("amp", "table-step"):
+        step[7] = "-"
+        if step[2] == "other" and step[4] != 0:
+            step[4] = uid
+    if leader == "control":
+        assert UNASKED not in forged.check().stdout
+    else:
+        assert_caught(forged, UNASKED)
+
+
+@pytest.mark.parametrize("drops_its_route", [False, True])
+def test_a_version_may_wait_behind_a_pending_request_only_if_it_leaves_the_sound_as_it_is(tmp_path, drops_its_route):
+    narrow = SHOW.replace("outputs = 2", "outputs = 2, keeper = false")
+    wide = narrow.replace('"dj", from = "desk", channels = 1', '"dj", from = "desk", channels = 2')
+    last = narrow.replace('to = ["amp", "wedge"]', 'to = "wedge"' if drops_its_route else 'to = ["wedge", "amp"]')
+    waiting = [add(3.2, "dj").replace("output = 1", "output = 2, first_channel = 2"),
+               crew(3.4, "delay-route", ', node = "amp", output = 2, delay_samples = 96')]
+    events = [AWAY, *waiting, APPLY % (7, "narrow"), APPLY % (7.5, "last"), add(9, "click").replace("output = 1", "output = 2")]
+    forged = night(tmp_path, *events, show=wide, narrow=narrow, last=last.replace('"click", from', '"tick", was = "click", from'))
+    # The rack was in touch, and ran the last version at once. Only its mailbox stood still.
+    forged.remove("conductor", forged.find("conductor", "link-fault") + forged.find("conductor", "fault-ended"))
+    forged.find("amp", "runs", 7)[0][0] = round(7.52 * SECOND)
+    if drops_its_route:
+        answer_at(forged, 7.5, 7.6)
+        assert_caught(forged, UNASKED)
+    else:
+        forged.check().assert_holds("play", "ack")
+
+
+def test_a_box_that_starts_again_as_another_node_must_report_a_silence_before_its_last_latency(tmp_path):
+    off_apply = APPLY.replace(" }", ", switched_off = true }")
+    forged = night(tmp_path, AWAY, off_apply % (7, "less"), off_apply % (8, "same"), less=WITHOUT_AMP, same=SHOW)
+    forged.check().assert_holds("gaps")
+    [stop] = forged.find("amp", "stopped", 10)
+    [last_run] = [run for run in forged.find("amp", "played") if run[9] + run[8] == stop[3]]
+    stop[3] -= 48 * 20
+    last_run[8] -= 48 * 20
+    assert_caught(forged, "fell silent with no route to report the gap")
+
+
+@pytest.mark.parametrize("asked_at, is_excused", [(6.9, True), (7.1, False)])
+def test_a_store_may_found_its_file_beside_the_plants_show_only_while_the_crew_waits_for_a_reset(tmp_path, asked_at, is_excused):
+    forged = night(tmp_path, crew(8, "reset-show", ', file = "same.toml"'), same=SHOW)
+    first = forged.find("control", "leads")[0][2:]
+    forged.add("control", 7 * SECOND, "leads", 77, *first[1:])
+    forged.add("control", 7 * SECOND + 1, "leads", *first)
+    [told] = forged.find("conductor", "told")
+    told[4] = told[0] - round(asked_at * SECOND)
+    assert ("made its file the show" not in forged.check().stdout) == is_excused
