@@ -70,6 +70,17 @@ TEST_F(Editing, APendingPatchNamesTheMissingStreamAndNotABackupThatArrives) {
   EXPECT_EQ(reply.reason, "rack-0: waiting for mix-2 to arrive on red and blue");
 }
 
+TEST_F(Editing, AnApplyThatAltersEitherSourceOfARouteWaitsForTheSelectedOne) {
+  ASSERT_EQ(ask(Edit{Verb::backup, rack(0), 0, "mix-1"}).outcome, Outcome::acknowledged);
+  model.silent_streams = {0};
+  const Blob file = model.edited_file(
+      [](Plant& it) { std::get<media::AudioFormat>(it.streams[1].source.stream.format).channels = 4; });
+  const Reply apply = ask(ApplyShow{file}, 2s);
+  EXPECT_THAT(apply.reason, HasSubstr("waiting for mix-0 to arrive"));
+  model.silent_streams = {};
+  EXPECT_EQ(outcome_after(2s, apply), Outcome::acknowledged);
+}
+
 TEST_F(Editing, RedAndThenBlueIsNotBothAtOnce) {
   model.node(0).cut = {false, true};
   const Reply addition = ask(add(0, 4, 1));

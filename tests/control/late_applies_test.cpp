@@ -394,6 +394,21 @@ TEST_F(WithKeepersAway, AChannelThatAnApplyRemovedDoesNotReturnInAPatchThatTheSt
   EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), {{4, 1}, 7}}));
 }
 
+TEST_F(WithKeepersAway, ARefusalThatOnlyItsRackRemembersWaitsForTheKeepersThoughTheStoreLooksCurrent) {
+  Request patch = request(swap(0, 4, 7));
+  patch.ticket = desk().ticket();
+  reboot_with(model.controller(), {});
+  model.run_for(5s);
+  const Contents of_this_life = model.store().contents;
+  ASSERT_EQ(retry(patch).outcome, Outcome::superseded) << "an earlier try may have run";
+  cut({2, 3});
+  reboot_with(model.controller(), of_this_life);
+  model.run_for(3s);
+  EXPECT_EQ(retry(patch).outcome, Outcome::pending);
+  heal();
+  EXPECT_EQ(retry(patch).outcome, Outcome::superseded);
+}
+
 /// A store that has gone back reads its keepers, and then loses them. Another store may be giving them an outcome.
 class ARetryAfterTheKeepersHaveLeft : public WithKeepersAway {
  protected:

@@ -410,15 +410,19 @@ std::string Outcomes::review_parts(Key key, const Found& found, LocalTime now) {
 /// The doubts are saved, since the next leader will find a store that agrees with the tables.
 void Outcomes::note_doubts(Key key, const Found& found) {
   const Entry& entry = *found.entry;
-  const bool has_gone_back = receivers_.store_has_gone_back();
-  const bool is_in_doubt = may_have_ended(key.first) || (has_gone_back && found.log->is_inherited(entry));
-  if (is_in_doubt && !entry.awaits_keepers) found.edit().awaits_keepers = true;
-
   const auto knew_of_it = [&](Uid uid) {
     const Mirror& mirror = receivers_.at(uid);
     const Receipt* receipt = mirror.receipt(key.first, key.second);
     return receipt && receipt->version() <= mirror.first_reported_version();
   };
+  // A store can lack a request without proving old, and whoever ended it may have told that refusal as `superseded`.
+  const bool has_lost_a_refusal = entry.reply.refusal != Refusal::none && entry.reply.refusal != Refusal::id_reused &&
+                                  !found.log->is_inherited(entry) && std::ranges::any_of(entry.receivers, knew_of_it);
+  const bool has_gone_back = receivers_.store_has_gone_back();
+  const bool is_in_doubt =
+      may_have_ended(key.first) || has_lost_a_refusal || (has_gone_back && found.log->is_inherited(entry));
+  if (is_in_doubt && !entry.awaits_keepers) found.edit().awaits_keepers = true;
+
   if (is_retry(key.first) && has_gone_back && !entry.may_have_run && !entry.receivers.empty() &&
       std::ranges::none_of(entry.receivers, knew_of_it))
     found.edit().may_have_run = true;

@@ -176,7 +176,11 @@ void ApplyProgress::prove(const proto::ShowReceipt& apply, const proto::ApplyPar
     // A later edit may have made the apply's route a part of a wider one.
     const bool has_added =
         std::count(is_added.begin() + route.output, is_added.begin() + route.output + route.channels, true) > 0;
-    if (!is_spare && !has_added && std::ranges::count(apply.altered_streams(), key) == 0) continue;
+    const auto is_altered = [&](const media::Stream& it) {
+      return std::ranges::count(apply.altered_streams(), stream_key(it)) > 0;
+    };
+    if (!is_spare && !has_added && !is_altered(route.stream) && !(route.backup && is_altered(route.backup->stream)))
+      continue;
     const std::string& stream = table.source(key)->name;
     const bool has_one_leg = route.selected().dialect && !route.selected().has_two_legs();
     const auto playing = std::ranges::find(status->playing, feed_of(route), &Playing::feed);
