@@ -10,13 +10,15 @@ void judge_labels(CheckContext& context) {
     if (!parent || apply->accepted > made->led || apply->head.deed == evidence::Deed::keep ||
         apply->head.deed == evidence::Deed::reset || context.lineage.latest_at(apply->accepted) != parent->id)
       continue;
-    std::map<Lineage::LabelPlace, evidence::NameKey> owed = parent->labels;
+    // Each try of a restore's edit is planned against the show of its time, unless it only looks the edit up.
+    const Request* planned = apply;
     for (const Request& sent : context.requests.all()) {
-      // A later try of a restore's edit only looks it up, and has no file.
-      if (&sent != apply && !(apply->restores && sent.head.request == apply->head.request)) continue;
-      if (sent.accepted > made->led) continue;  // it was planned against a later show
-      for (const evidence::Labelled& it : sent.labels) owed[{it.owner, it.is_output, it.index}] = it.text;
+      if (apply->restores && sent.head.request == apply->head.request && sent.accepted <= made->led &&
+          !sent.labels.empty())
+        planned = &sent;
     }
+    std::map<Lineage::LabelPlace, evidence::NameKey> owed = parent->labels;
+    for (const evidence::Labelled& it : planned->labels) owed[{it.owner, it.is_output, it.index}] = it.text;
     std::erase_if(owed, [](const auto& it) { return it.second == 0; });
     if (owed == made->labels) continue;
     context.report[Promise::keep].add(

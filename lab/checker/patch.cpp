@@ -7,6 +7,7 @@
 #include "checker/limits.hpp"
 #include "checker/outages.hpp"
 #include "checker/passage.hpp"
+#include "checker/running_versions.hpp"
 #include "checker/words.hpp"
 
 namespace corvane::checker {
@@ -128,7 +129,10 @@ void PatchJudge::hear_sound(TrueTime at, const evidence::Played& played) {
   const bool began_blank =
       !std::exchange(has_sounded_, true) && !can_stall(context_.report.manifest) && contains(blank_, fired.ns);
   sounded_[played.output] += Span{played.stamp.n, played.stamp.n + played.samples};
-  if ((began_blank || Duration(count(blank_ & sounded)) > kGapReport) && !std::exchange(has_sounded_blank_, true))
+  // What a box had handed over before it started again as another node plays out.
+  const Duration held = media::time_of(played.fire) - media::time_of(played.stamp);
+  const Spans unfounded = mapped(blank_, [&](Span it) { return between(start_of(it) + held, end_of(it)); });
+  if ((began_blank || Duration(count(unfounded & sounded)) > kGapReport) && !std::exchange(has_sounded_blank_, true))
     context_.report[Promise::keep].add({at, context_.name(rack_.node), "played with no table"});
 }
 
@@ -426,8 +430,10 @@ Spans PatchJudge::unexcused(const Feed& feed, const Spans& stamps, const Piece& 
 Spans PatchJudge::without_table() const {
   const Spans& without_time = context_.without_time[rack_.node];
   if (controllers_of(context_.show).empty()) return without_time;
-  const TrueTime powered = start_of(context_.history.node(rack_.node).lives[life_]);
-  const Span unanswered = between(powered, first_clear(rack_.expected.unconfirmable(), powered, kStartUp));
+  const Span life = context_.history.node(rack_.node).lives[life_];
+  const Spans unanswered = mapped((rebirths_of(context_, rack_.node) & life) + life.lower(), [&](Span start) {
+    return between(start_of(start), first_clear(rack_.expected.unconfirmable(), start_of(start), kStartUp));
+  });
   return without_time +
          (prolonged(without_time, kTableWait) & (prolonged(rack_.behind_cues, kSwitchOver) + unanswered));
 }

@@ -68,9 +68,24 @@ def test_a_version_may_wait_behind_a_pending_request_only_if_it_leaves_the_sound
         forged.check().assert_holds("play", "ack")
 
 
+def night_of_a_rebirth(folder, *events, latency="4ms"):
+    """The rack is removed and added again while it is away, so it starts again as another node when it returns."""
+    forced = APPLY.replace(" }", ", switched_off = true }")
+    show, less = (it.replace("4ms", latency) for it in (SHOW, WITHOUT_AMP))
+    return night(folder, AWAY, forced % (7, "less"), forced % (8, "same"), *events, show=show, less=less, same=show)
+
+
+def test_a_box_that_starts_again_as_another_node_plays_out_and_may_wait_for_its_table_while_it_is_cut_off(tmp_path):
+    reborn = night_of_a_rebirth(tmp_path / "first", latency="200ms").find("amp", "place")[0][0] + 1000
+    cut = f'{{ at = "{reborn}ns", for = "3s", do = "cut", node = "amp", traffic = "control" }}'
+    forged = night_of_a_rebirth(tmp_path / "second", cut, latency="200ms")
+    for ended in forged.find("conductor", "fault-ended", 12):
+        ended[0] = reborn + 1
+    assert_caught(forged, "the route was not running")
+
+
 def test_a_box_that_starts_again_as_another_node_must_report_a_silence_before_its_last_latency(tmp_path):
-    off_apply = APPLY.replace(" }", ", switched_off = true }")
-    forged = night(tmp_path, AWAY, off_apply % (7, "less"), off_apply % (8, "same"), less=WITHOUT_AMP, same=SHOW)
+    forged = night_of_a_rebirth(tmp_path)
     forged.check().assert_holds("gaps")
     [stop] = forged.find("amp", "stopped", 10)
     [last_run] = [run for run in forged.find("amp", "played") if run[9] + run[8] == stop[3]]
@@ -88,3 +103,13 @@ def test_a_store_may_found_its_file_beside_the_plants_show_only_while_the_crew_w
     [told] = forged.find("conductor", "told")
     told[4] = told[0] - round(asked_at * SECOND)
     assert ("made its file the show" not in forged.check().stdout) == is_excused
+
+
+@pytest.mark.parametrize("asked_at, is_owed", [(7 * SECOND, False), (8 * SECOND + 1, True)], ids=["an earlier try", "its last try"])
+def test_a_restore_owes_only_the_labels_of_its_last_try(tmp_path, asked_at, is_owed):
+    forged = night(tmp_path, crew(3, "label"), crew(4, "back-up"), crew(5, "label"), crew(8, "restore"))
+    [edit] = [it for it in forged.find("control", "request", 8) if it[3].startswith("apply")]
+    asked_at += edit[0] - 8 * SECOND
+    for record in edit[1:], ["restores"], ["label", 0, 999, 1, 0, 5], ["reply", edit[2], 0, "pending", "-", "-"]:
+        forged.add("control", asked_at, *record)
+    assert ("has other labels" in forged.check().stdout) == is_owed
