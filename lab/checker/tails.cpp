@@ -48,6 +48,20 @@ bool may_change_source(const CheckContext& context, const AllowedRoutes& routes,
   return each.size() > 1;
 }
 
+/// The longest delay of a route that the output was to play just before `at`, and that was replaced before it began.
+Duration unbegun_delay(const CheckContext& context, const Rack& rack, std::int64_t output, TrueTime at) {
+  const std::optional<std::size_t> life = context.history.node(rack.node).life_at(at);
+  std::int32_t longest = 0;
+  for (const Feed& feed : rack.expected.during(at - kSlowestSwitch, at - 1ns).feeds) {
+    const auto is_its = [&](const Rack::Spell& it) {
+      return it.feed.feeds(output) && it.feed.delay_samples == feed.delay_samples && it.life == life;
+    };
+    if (feed.feeds(output) && std::ranges::none_of(rack.spells, is_its))
+      longest = std::max(longest, feed.delay_samples);
+  }
+  return Duration{1s} * longest / media::kSampleRate;
+}
+
 }  // namespace
 
 std::vector<Tail> tails_of(const CheckContext& context, const Rack& rack, std::int64_t output) {
@@ -83,6 +97,9 @@ TrueTime latest_rise(const CheckContext& context, const Rack& rack, std::int64_t
       latency = std::max(latency, spell.latency);
   }
   TrueTime latest = is_switching ? switched + 2 * latency : raised;
+  // The table's first route is patched before there is show time, and may have been given a packet as that came.
+  if (is_switching && intersects(rack.without_time, between(raised - kSlowestSwitch, raised + 1ns)))
+    latest += unbegun_delay(context, rack, output, raised);
   for (const Tail& tail : tails_of(context, rack, output)) {
     if (tail.stopped <= switched + latency) latest = std::max(latest, tail.known_over);
   }

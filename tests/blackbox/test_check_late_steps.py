@@ -8,7 +8,7 @@ from test_check_rare_nights import WITHOUT_AMP
 from test_check_requests import SHOW, add, end_as, forget_requests, id_at, night, off
 from test_check_restores import crew
 from test_check_steps import UNASKED, assert_caught
-from test_check_versions import APPLY
+from test_check_versions import APPLY, WITH_GUEST
 
 AWAY = crew(3, "cut", ', for = "7s", node = "amp", traffic = "control"')
 
@@ -113,3 +113,18 @@ def test_a_restore_owes_only_the_labels_of_its_last_try(tmp_path, asked_at, is_o
     for record in edit[1:], ["restores"], ["label", 0, 999, 1, 0, 5], ["reply", edit[2], 0, "pending", "-", "-"]:
         forged.add("control", asked_at, *record)
     assert ("has other labels" in forged.check().stdout) == is_owed
+
+
+def test_a_level_may_wait_for_a_delayed_route_that_was_replaced_as_show_time_came_and_no_longer(tmp_path):
+    show = WITH_GUEST.replace('"mix", to = ["amp", "wedge"], output = 1', '"dj", to = "amp", output = 1, delay_samples = 48000')
+    events = [crew(0, "cut", ', for = "6s", node = "amp", traffic = "timing"'), add(3, "mix", ', in = "1h"').replace("output = 1", "output = 2"),
+              off(3, 9, "wedge"), add(4, "click", ", delay_samples = 0"), crew(4.5, "set-outputs", ', node = "amp", output = 1, gain_db = 6')]
+    forged = night(tmp_path, *events, show=show)
+    [rise] = forged.find("amp", "level")
+    assert rise[0] > forged.find("amp", "started")[0][0] + SECOND // 2
+    # A route that is replaced within its first millisecond leaves no record.
+    forged.remove("amp", [forged.find("amp", word)[0] for word in ("started", "stopped", "gap")])
+    assert "unlike its table" not in forged.check().stdout
+    rise[0] += SECOND
+    rise[6] += 48_000
+    assert_caught(forged, "was at 0 dB, unlike its table")
