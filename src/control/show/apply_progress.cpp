@@ -110,6 +110,12 @@ bool has_given_way_to_a_request(const proto::ApplyPart& part, const Outputs& out
          });
 }
 
+bool alters_a_source(const proto::ShowReceipt& apply, const media::Route& route) {
+  return std::ranges::any_of(apply.altered_streams(), [&](StreamKey key) {
+    return key == stream_key(route.stream) || (route.backup && key == stream_key(route.backup->stream));
+  });
+}
+
 std::string_view missing_legs(PerLeg<bool> arriving) {
   return arriving.red == arriving.blue ? "red and blue" : name(arriving.red ? Leg::blue : Leg::red);
 }
@@ -176,11 +182,7 @@ void ApplyProgress::prove(const proto::ShowReceipt& apply, const proto::ApplyPar
     // A later edit may have made the apply's route a part of a wider one.
     const bool has_added =
         std::count(is_added.begin() + route.output, is_added.begin() + route.output + route.channels, true) > 0;
-    const auto is_altered = [&](const media::Stream& it) {
-      return std::ranges::count(apply.altered_streams(), stream_key(it)) > 0;
-    };
-    if (!is_spare && !has_added && !is_altered(route.stream) && !(route.backup && is_altered(route.backup->stream)))
-      continue;
+    if (!is_spare && !has_added && !alters_a_source(apply, route)) continue;
     const std::string& stream = table.source(key)->name;
     const bool has_one_leg = route.selected().dialect && !route.selected().has_two_legs();
     const auto playing = std::ranges::find(status->playing, feed_of(route), &Playing::feed);
