@@ -179,6 +179,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [swarm-locks](swarm-locks.md) | The swarm's failures of locks, bounds and elections, traced: links under heavy noise, leases at a handover, flicker, and relays behind transparent switches. |
 | [after-the-eight-causes](after-the-eight-causes.md) | The fresh nights, the older cases and the size, once the guesses were gone |
 | [sorting-failed-nights](sorting-failed-nights.md) | Each failed night is `wrong` or `late`, and what the wrong ones came to |
+| [last-wrong-nights](last-wrong-nights.md) | The wrong nights that were left, most of them the checker's, and the full sweep |
 
 ## Checks and reviews
 

@@ -128,3 +128,13 @@ def test_a_level_may_wait_for_a_delayed_route_that_was_replaced_as_show_time_cam
     rise[0] += SECOND
     rise[6] += 48_000
     assert_caught(forged, "was at 0 dB, unlike its table")
+
+
+@pytest.mark.parametrize("later", [[], [crew(8, "apply-show", ', file = "other.toml", switched_off = true')]], ids=["itself", "a later apply"])
+def test_a_reset_need_not_wait_for_a_rack_only_if_that_is_named_as_off_by(tmp_path, later):
+    show = SHOW.replace("outputs = 2", "outputs = 2, keeper = false")
+    reset = crew(7, "reset-show", ', file = "other.toml"' + ("" if later else ", switched_off = true"))
+    forged = night(tmp_path, off(3, 7, "amp"), reset, *later, show=show, other=show.replace('stream = "mix", to', 'stream = "dj", to'))
+    for asked in forged.find("control", "asked"):
+        asked[4] = 0
+    assert_caught(forged, "dj had not begun on output 1")

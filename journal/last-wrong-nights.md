@@ -1,0 +1,50 @@
+# The last wrong nights, and the sweep
+
+All of this is model-labelled. Each night was traced from its evidence, and each fix has a small test that failed without it.
+The checker's are in `tests/blackbox/test_check_late_steps.py`, and each of those also plants the nearest fault that it must still find.
+
+## The nights that were open
+
+We expected the faster cold start to be behind most of them. It was behind none: it only moved their timing.
+
+| Night | Whose | Cause | Now |
+|---|---|---|---|
+| 751000249, 990100013 | Checker | A rack names its leader by uid, and the manifest had no uids. So every step with the key 0 was taken for an attachment to the last controller, and the other store's tries were passed over | The manifest has the controllers' uids |
+| 750001222 | Evidence | A route's stop lapsed the notices of the route before it, of the same stream | It lapses only those from its own first packet on |
+| 750003029 | Evidence | A late output moved, and its held blocks were written out early. A block of the backup that came next had nothing left to yield to, though the converter made it yield | Those blocks stay as covers |
+| 750002192 | Checker | Both copies had gone back, and the old store sent its queued mute early again. The checker allowed an early mute only before the first answer | It is allowed from the loss until the table takes it again, and only if it does |
+| 750002467 | Checker | A patch waited 4 s in a mailbox for its stream's name to be confirmed. An apply that changed nothing there was acknowledged, and the model took that version ahead of the patch | The model waits too, if the version leaves the sound as it is |
+| 750002714 | Checker | A box that missed its own removal starts again as another node, and stops at once. Its last latency was taken for a silence | As for a box that leaves the show |
+
+990100013 passed on the builds that we had, so we built `bc770d23`, where it fails, and gave its evidence to the mended checker. We had put it down to the product.
+An old store does run its queued edits at a rack with an empty disk, though another store has ended them. None had been `refused`, and every outcome stayed as it was told.
+To drop those that the keepers list as `superseded` would gain nothing: what overtook them is lost too, so the rack would play a still earlier patch.
+
+## Two that were found by reading
+
+**A queued version named an unheard rack's streams by the current show.** A channel that one apply removed and the next added then came back.
+
+| Option | |
+|---|---|
+| Each version names every stream | About 470 sources for each of 600 racks, at every start |
+| Each version names what it narrows | A new leader does not know the version before its first |
+| **When a stream's channels change, the versions that are still queued name its former shape** | Chosen. Whatever a version does not name is then as the plant has it, so the old way of filling it in is exact |
+
+**`late-for-scene` excused a rack for a controller's restart, even if the new leader chose the sample.** We had thought that this needed a new record.
+The steps are enough: if no rack had the scene when this one attached to a leader that began after the request, that leader chose or kept the sample. Only faults since the attachment then count.
+
+## What the sweep found
+
+| Night | Whose | Cause | Now |
+|---|---|---|---|
+| 761000709 | Product | One leader told a refusal as `superseded`, and left that with the keepers. The next had an earlier copy of the store from the same life, which never proves old, and said `refused` from the rack's receipt | A refusal that only a receipt remembers waits for the keepers |
+| 762000060 | Product | A removed rack reports only to the controller that asked last, and no leader asked. So a retry of an acknowledged patch was `superseded`, with the receipt in reach | A leader polls a removed rack until it has heard it |
+| 769000109 | Product | An apply altered a route's unselected source, and was acknowledged while neither source came | It waits for the selected one |
+| 760000695 | Checker | A store founded its file because the crew's `show reset` insisted. No record of a request is made before there is a show | The crew's `told` says when it began to wait |
+| 760001934, 760003078 | Checker | A box that starts again as another node plays out what its converter holds, and may wait for its table as after a power-up | Both are allowed |
+| 760002137 | Checker | A restore was owed the labels of all its tries, which named other uids | Only those of its last |
+| 760003921 | Checker | A route with a delay of 1 s was replaced as show time came, and left no record. A gain waited for its tail | That wait is allowed. The rack cannot tell whether a packet had gone in |
+| 763000190 | Checker | A reset does not wait for a rack that the crew says is off. The checker and the manual did not know | They do. The rack is still held to it once it is in touch |
+
+**One changed outcome is left, as a limit.** If the removed rack cannot be heard at all, and the store and the keepers lack the outcome, the retry is still `superseded`.
+The only other answer is `unavailable` for ever, also on the common night on which the rack was dead all along. No night of the sweep met it.
