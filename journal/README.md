@@ -96,6 +96,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [library](library.md) | libcorvane, takes and playback all go by show time, and never run on a lane. |
 | [installed-festival](installed-festival.md) | Every quiet run of the 600 installed nodes, from a collapse at 100 ms to two bad nights of three at 30 ms. |
 | [installed-rehearsal](installed-rehearsal.md) | The installed nodes on our switch, with the rig's stand-ins. Booting 600 racks on one machine was the first bottleneck. |
+| [where-the-time-goes](where-the-time-goes.md) | The installed festival by phase, stage, thread and core, beside its limit. |
 | [native-rehearsal](native-rehearsal.md) | Frames stay in the kernel until a fault diverts them to the rig's own fault code. It found joins that were never repeated. |
 | [packet-tags](packet-tags.md) | SipHash in a pair of CSRCs, which others step over, in every packet of a plant with keys. |
 | [foreign-pace-and-offsets](foreign-pace-and-offsets.md) | A sender is silent until its pace is proved, and its own announcement outranks its route's offset. |

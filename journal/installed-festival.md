@@ -37,3 +37,16 @@ The club held one bad night at 6 ms, at `0a91343d`.
 
 Its late packets fell at 46.5, 48.5 to 48.8 and 49.6 s, while blue's media was cut, so that red alone carried the show. The host was calm.
 193,776 frames went round a queue, against 3,197 and 9,275 in the runs that held. So a red switch was probably held up, or short of time. That is not shown, and the run's files were not kept.
+
+## At `5100d24a`
+
+These runs were not alternated with another build.
+
+| Night | Seed | Result | Withheld, s |
+|---|---|---|---|
+| bad-night, 15 ms | 2371270742 | 1,570 gaps | 34 |
+| | 2278627165 | 3,765 gaps. `election` and `status` broke | 9 |
+| | a third | cut off by a timeout | 285 |
+| the club, bad-night, 6 ms | 1513806630, 1999569202, 2790613685 | **All held.** The worst packet needed 4.98 ms, on 1.5 cores | |
+
+Stenholt took about 24 cores and 5.1 GiB. Both finished runs had stalls of 48 ms, the mark of a core that real-time threads have filled.
