@@ -145,10 +145,11 @@ Json between_machines(const FleetFigures& fleet, const show::Show& show) {
 /// What a real show's evidence cannot give is null, and not zero.
 void add_field_account(Json& out, const FieldAccount& field) {
   for (const char* unknown :
-       {"timestamps", "seed", "wall_s", "switches", "audio_streams", "video_streams", "routes", "avoidable_gaps",
-        "missed_deadlines_s", "missed_bursts_s", "damaged_frames", "echo_s", "unexcused_unlocked_s",
-        "all_locked_at_end", "bounds_claimed", "bounds_exceeded", "deliveries_per_s"})
+       {"timestamps", "seed", "wall_s", "switches", "audio_streams", "video_streams", "routes", "damaged_frames",
+        "echo_s", "unexcused_unlocked_s", "all_locked_at_end", "bounds_claimed", "bounds_exceeded", "deliveries_per_s"})
     out[unknown] = nullptr;
+  if (!field.packets_owed) out["avoidable_gaps"] = out["missed_deadlines_s"] = out["missed_bursts_s"] = nullptr;
+  out["packets_owed"] = field.packets_owed ? Json(*field.packets_owed) : Json();
   out["gaps_sent"] = field.gaps_sent;
   out["gaps_not_sent"] = field.gaps_not_sent;
   out["packets_compared"] = field.packets_compared;

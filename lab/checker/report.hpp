@@ -108,7 +108,8 @@ struct FieldAccount {
   std::uint64_t gaps_sent = 0;         ///< packets that were not played, though their sender says that it sent them
   std::uint64_t gaps_not_sent = 0;     ///< and those that their sender, while it ran, did not send
   std::uint64_t packets_compared = 0;  ///< of those that played, with the test signal
-  std::vector<std::string> still_running{};  ///< or were killed last of all: their evidence has no clean end
+  std::optional<std::uint64_t> packets_owed{};  ///< if the faults were recorded
+  std::vector<std::string> still_running{};     ///< or were killed last of all: their evidence has no clean end
 
   const Coverage& operator[](Promise promise) const { return promises.at(static_cast<std::size_t>(promise)); }
 };

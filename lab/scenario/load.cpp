@@ -44,6 +44,18 @@ Result<std::vector<MachineFault>> load_machine_faults(const std::filesystem::pat
   });
 }
 
+Result<std::vector<MachineFault>> load_faults_of_a_real_show(const std::filesystem::path& file,
+                                                             std::span<const std::string> machines,
+                                                             std::chrono::system_clock::time_point run_began) {
+  return read_text(file).and_then([&](const std::string& text) {
+    return parse_with(text, file, [&](file::Table& top) {
+      for (file::Table& block : top.blocks("event")) block.need("machine");
+      top.finish();
+      return file::read_machine_faults(top, machines, run_began);
+    });
+  });
+}
+
 Result<std::vector<StoreFault>> load_store_faults(const std::filesystem::path& file,
                                                   std::optional<std::chrono::system_clock::time_point> run_began) {
   return read_text(file).and_then([&](const std::string& text) {

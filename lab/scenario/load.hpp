@@ -26,6 +26,11 @@ Result<std::vector<MachineFault>> load_machine_faults(const std::filesystem::pat
                                                       std::span<const std::string> machines,
                                                       std::optional<std::chrono::system_clock::time_point> run_began);
 
+/// The same for deployed machines, whose record can name nothing else.
+Result<std::vector<MachineFault>> load_faults_of_a_real_show(const std::filesystem::path& file,
+                                                             std::span<const std::string> machines,
+                                                             std::chrono::system_clock::time_point run_began);
+
 /// The whole of a store that is not one of the show's nodes, which is to say etcd, was down.
 struct StoreFault {
   Duration at{};

@@ -70,6 +70,17 @@ auto damaged_index(const fs::path& out) {
       (out / kIndex).string());
 }
 
+template <class Read>
+auto with_index(const fs::path& out, Read read) -> decltype(read(Json())) {
+  std::ifstream file(out / kIndex);
+  if (!file) return fail("{} has no {}; name the --out of `corvane deploy`", out.string(), kIndex);
+  try {
+    return read(Json::parse(file));
+  } catch (const Json::exception&) {
+    return damaged_index(out);
+  }
+}
+
 using Names = std::vector<std::string>;
 
 /// One node of the last deployment.
@@ -381,20 +392,26 @@ Result<Deployment> write_deployment(const show::Show& show, const show::Machines
   }
 }
 
+Result<std::map<std::string, Names>> read_placement(const fs::path& out) {
+  return with_index(out, [](const Json& index) -> Result<std::map<std::string, Names>> {
+    std::map<std::string, Names> placement;
+    for (const Json& machine : index.at("machines")) {
+      Names& nodes = placement[machine.at("name")];
+      for (const Json& node : machine.at("nodes")) nodes.push_back(node.value("renamed_to", node.at("name")));
+    }
+    return placement;
+  });
+}
+
 Result<CrewAccess> read_crew_access(const fs::path& out) {
-  std::ifstream file(out / kIndex);
-  if (!file) return fail("{} has no {}; name the --out of `corvane deploy`", out.string(), kIndex);
-  try {
-    const Json index = Json::parse(file);
+  return with_index(out, [&](const Json& index) -> Result<CrewAccess> {
     for (const Json& machine : index.at("machines")) {
       const fs::path show = out / machine.at("name").get<std::string>() / "etc/corvane/show.toml";
       if (std::ifstream(show))
         return CrewAccess{index.at("controllers"), out / kTokens, (out / kAuthority).string() + ".crt", show};
     }
-  } catch (const Json::exception&) {
-    return damaged_index(out);
-  }
-  return fail("no machine's folder in {} has a show.toml; run `corvane deploy` again", out.string());
+    return fail("no machine's folder in {} has a show.toml; run `corvane deploy` again", out.string());
+  });
 }
 
 }  // namespace corvane::deploy

@@ -24,6 +24,9 @@ struct CrewAccess {
   std::filesystem::path show;  ///< as the controllers were given it
 };
 
+/// The names of the nodes that each machine runs, by the machine's name.
+Result<std::map<std::string, std::vector<std::string>>> read_placement(const std::filesystem::path& out);
+
 Result<CrewAccess> read_crew_access(const std::filesystem::path& out);
 
 }  // namespace corvane::deploy

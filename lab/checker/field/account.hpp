@@ -7,11 +7,15 @@
 #include <vector>
 
 #include "checker/report.hpp"
+#include "evidence/histogram.hpp"
 #include "evidence/records.hpp"
 #include "evidence/segment.hpp"
 #include "media/cadence.hpp"
+#include "wire/ptp.hpp"
 
 namespace corvane::checker::field {
+
+inline constexpr Duration kUtcOffset = 1s * wire::ptp::TimeProperties{}.utc_offset;
 
 /// One stream on one output, through a stretch of unbroken evidence. The sets are of packets.
 struct RouteAccount {
@@ -29,6 +33,7 @@ struct RouteAccount {
   Spans wrong{};                                    ///< of those
   std::map<std::int64_t, Spans> played_by_shift{};  ///< the sender's number for a packet is less by the shift
   Duration renumbering{};
+  Duration ahead_of_calendar{};  ///< the receiver's show time, of its machine's time of day
 
   TrueTime time_of(media::PacketNumber packet) const {
     return {(media::time_of(cadence.stamp(packet)) + renumbering).ns};
@@ -77,9 +82,17 @@ struct Acknowledged {
   Outputs outputs;
 };
 
+/// One start of a node, dated by its machine's time of day.
+struct Life {
+  TrueTime booted;
+  std::optional<TrueTime> had_time{};
+  std::optional<TrueTime> stopped{};  ///< cleanly
+};
+
 struct Account {
   evidence::SegmentHeader header;  ///< the latest
   std::vector<TrueTime> boots;
+  std::vector<Life> lives;
   Spans covered;
   Spans stopped;                 ///< from a clean stop until the next start
   std::vector<Violation> holes;  ///< what is missing from the evidence
@@ -90,6 +103,7 @@ struct Account {
   std::map<StreamId, Spans>
       sending;  ///< from the first packet to the last of each stretch, so all of `captured` is known
   std::vector<SettledState> states;
+  evidence::Histogram ready;
 
   std::vector<Violation> steps;
   std::optional<Duration> largest_step;  ///< in a millisecond, against the machine's crystal

@@ -9,14 +9,11 @@
 #include "checker/field/stretch_reader.hpp"
 #include "checker/words.hpp"
 #include "evidence/text_file.hpp"
-#include "wire/ptp.hpp"
 
 namespace corvane::checker::field {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr Duration kUtcOffset = 1s * wire::ptp::TimeProperties{}.utc_offset;
 
 struct Segment {
   evidence::SegmentHeader header;
@@ -157,6 +154,9 @@ void count_from(TrueTime origin, Report& report) {
   };
   rebase_all(report.evidence);
   for (Finding& finding : report.findings) rebase_all(finding);
+  report.media.missed_deadlines = mapped(report.media.missed_deadlines, [&](Span span) {
+    return Span{span.lower() - origin.ns, span.upper() - origin.ns};
+  });
   for (auto& [receiver, dropouts] : report.chronicle.dropouts) {
     rebase(dropouts.first);
     rebase(dropouts.last);
@@ -180,13 +180,15 @@ Report begin_report(std::span<const Account> accounts, const evidence::SegmentHe
 }
 
 Report judge(std::span<const Account> accounts, const evidence::SegmentHeader& latest,
-             const std::map<StreamId, std::string>& stream_names, const std::vector<std::string>& unreadable) {
+             const std::map<StreamId, std::string>& stream_names, const std::vector<std::string>& unreadable,
+             const Allowances* allowances) {
   Spans covered;
   for (const Account& account : accounts) covered += account.covered;
   const Span whole = covered.empty() ? Span{latest.booted_calendar.ns, latest.booted_calendar.ns} : hull(covered);
   Report report = begin_report(accounts, latest, whole);
   for (const std::string& trouble : unreadable) report.evidence.add({start_of(whole), "a segment", trouble});
-  const Inquiry inquiry{accounts, stream_names, note_missing_nodes(accounts, whole, report.evidence), report};
+  const Inquiry inquiry{accounts, stream_names, note_missing_nodes(accounts, whole, report.evidence), report,
+                        allowances};
   judge_media(inquiry);
   judge_clocks(inquiry);
   judge_routes(inquiry);
@@ -219,7 +221,7 @@ std::vector<fs::path> find_evidence(const std::vector<fs::path>& folders) {
   return {found.begin(), found.end()};
 }
 
-Result<Report> check(const std::vector<fs::path>& evidence_folders) {
+Result<Report> check(const std::vector<fs::path>& evidence_folders, const std::optional<FaultRecord>& faults) {
   std::vector<Segment> segments;
   std::vector<std::string> unreadable;
   for (const fs::path& folder : evidence_folders) {
@@ -236,6 +238,7 @@ Result<Report> check(const std::vector<fs::path>& evidence_folders) {
   std::map<Uid, std::vector<Segment>> by_node;
   std::map<StreamId, std::string> stream_names;
   std::set<std::string> other_shows;
+  ShowTime began = latest.booted_calendar;
   for (Segment& segment : segments) {
     if (segment.header.show_uid != latest.show_uid) {
       other_shows.insert(segment.header.show_name);
@@ -243,9 +246,13 @@ Result<Report> check(const std::vector<fs::path>& evidence_folders) {
     }
     for (const evidence::SegmentStream& stream : segment.header.streams) stream_names[stream.key] = stream.name;
     for (const auto& [key, name] : segment.header.stream_names) stream_names[key] = name;
+    began = std::min(began, segment.header.booted_calendar);
     by_node[segment.header.node.uid].push_back(std::move(segment));
   }
-  Report report = judge(read_nodes(by_node), latest, stream_names, unreadable);
+  const std::vector<Account> accounts = read_nodes(by_node);
+  const Result<Allowances> allowances = faults ? Allowances::load(*faults, accounts, TrueTime{began.ns}) : Allowances();
+  if (!allowances) return tl::unexpected(allowances.error());
+  Report report = judge(accounts, latest, stream_names, unreadable, faults ? &*allowances : nullptr);
   for (const std::string& name : other_shows)
     report.manifest.measured->warnings.push_back(
         fmt::format("evidence of an earlier show, \"{}\", was left out", name));

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "checker/field/account.hpp"
+#include "checker/field/allowances.hpp"
 
 namespace corvane::checker::field {
 
@@ -13,6 +14,7 @@ struct Inquiry {
   const std::map<StreamId, std::string>& stream_names;
   bool has_every_controller = false;
   Report& report;
+  const Allowances* allowances = nullptr;  ///< if the faults were recorded
 
   std::string name_of(StreamId stream) const;
   Coverage& coverage(Promise promise) const { return report.field->promises.at(static_cast<std::size_t>(promise)); }

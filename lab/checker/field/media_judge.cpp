@@ -17,6 +17,7 @@ class MediaJudge {
     for (const Account& account : inquiry.accounts) {
       for (const auto& [stream, packets] : account.captured) captured_[stream] += packets;
       for (const auto& [stream, packets] : account.sending) sending_[stream] += packets;
+      for (const evidence::ReadyTally& tally : account.ready.buckets()) ready_.add(tally.ready, tally.packets);
     }
   }
 
@@ -47,10 +48,12 @@ class MediaJudge {
     report_.media.gaps_true += count(missed);
     report_.media.gaps_reported += count(route.reported & route.running);
     note_gaps(receiver, route, missed);
+    if (inquiry_.allowances != nullptr) judge_owed(receiver, route, missed);
   }
 
   void sum_up() const {
-    const MediaFigures& media = report_.media;
+    MediaFigures& media = report_.media;
+    if (ready_.total() > 0) media.latency_needed = {ready_.at(0.5), ready_.at(0.99), ready_.at(0.9999), ready_.at(1)};
     const FieldAccount& field = *report_.field;
     std::string& judged = inquiry_.coverage(Promise::play).judged;
     judged = counted(media.packets_played, "packet") + " played";
@@ -62,8 +65,11 @@ class MediaJudge {
       if (const std::uint64_t rest = media.gaps_true - field.gaps_sent - field.gaps_not_sent; rest > 0)
         judged += fmt::format(", and for {} no sender has evidence", rest);
     }
+    if (field.packets_owed)
+      judged += fmt::format("; {} of {} owed", counted(media.avoidable_gaps, "avoidable gap"), *field.packets_owed);
     std::string& unjudged = inquiry_.coverage(Promise::play).unjudged;
-    unjudged = "whether a missed packet was owed, since faults are not recorded";
+    unjudged = field.packets_owed ? "whether every route began when it should have"
+                                  : "whether a missed packet was owed, since faults are not recorded";
     if (field.packets_compared == 0) {
       unjudged += "; nor the sound itself, since no node has its source";
     } else if (field.packets_compared < media.packets_played) {
@@ -77,6 +83,20 @@ class MediaJudge {
 
  private:
   Spans skipped(StreamId stream) { return sending_[stream] - captured_[stream]; }
+
+  void judge_owed(const Account& receiver, const RouteAccount& route, const Spans& missed) {
+    const Spans owed = route.running - inquiry_.allowances->excused(receiver, route);
+    report_.field->packets_owed = report_.field->packets_owed.value_or(0) + count(owed);
+    for (const Span span : missed& owed) {
+      const std::uint64_t packets = count(Spans(span));
+      report_.media.avoidable_gaps += packets;
+      report_.media.note_missed(between(route.time_of(span.lower()), route.time_of(span.upper())));
+      report_[Promise::play].add({route.time_of(span.lower()), receiver.name(),
+                                  fmt::format("{} of {} on output {} did not play", counted(packets, "owed packet"),
+                                              inquiry_.name_of(route.stream), route.output + 1),
+                                  true});
+    }
+  }
 
   void note_gaps(const Account& receiver, const RouteAccount& route, const Spans& missed) {
     if (missed.empty()) return;
@@ -101,6 +121,7 @@ class MediaJudge {
   Report& report_;
   std::map<StreamId, Spans> captured_;
   std::map<StreamId, Spans> sending_;
+  evidence::Histogram ready_;
 };
 
 }  // namespace

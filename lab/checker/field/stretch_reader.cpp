@@ -78,7 +78,15 @@ void StretchReader::end_stretch() {
   began_.reset();
 }
 
-void StretchReader::take(const evidence::Boot& /*boot*/) { account_.boots.push_back(now()); }
+void StretchReader::take(const evidence::Boot& /*boot*/) {
+  account_.boots.push_back(now());
+  account_.lives.push_back({at_ + calendar_offset_});
+}
+
+void StretchReader::take(const evidence::End& /*end*/) {
+  ended_ = true;
+  if (!account_.lives.empty()) account_.lives.back().stopped = at_ + calendar_offset_;
+}
 
 void StretchReader::take(const evidence::Lost& lost) {
   if (!carried_) {
@@ -161,6 +169,8 @@ void StretchReader::take(const timing::ClockStatus& status) {
   close_status();
   status_ = status;
   status_at_ = at_;
+  if (status.reason != timing::Reason::no_show_time && !account_.lives.empty() && !account_.lives.back().had_time)
+    account_.lives.back().had_time = at_ + calendar_offset_;
   is_committed_ |= status.state == timing::LockState::locked;
   if (!routes_.empty() && status.bound != Duration::max())
     account_.widest_bound = std::max(account_.widest_bound.value_or(0ns), status.bound);
@@ -205,6 +215,7 @@ RouteAccount* StretchReader::route_of(media::OutputId output, StreamId stream) {
   const auto [place, is_new] =
       routes_.try_emplace({output, stream}, RouteAccount{output, key_of(stream), media::Cadence(formats_.at(stream))});
   place->second.renumbering = renumbering_;
+  place->second.ahead_of_calendar = offset_ - calendar_offset_;
   return &place->second;
 }
 

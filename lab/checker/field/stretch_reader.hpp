@@ -40,7 +40,7 @@ class StretchReader {
   };
 
   void take(const evidence::Boot&);
-  void take(const evidence::End&) { ended_ = true; }
+  void take(const evidence::End&);
   void take(const evidence::Lost& lost);
   void take(const evidence::Placed& place);
   void take(const evidence::ClockReading& clock);
@@ -58,6 +58,7 @@ class StretchReader {
   void take(const evidence::Shown& shown);
   void take(const evidence::Muted& muted) { has_muted_ |= muted.on; }
   void take(const media::Gap& gap);
+  void take(const evidence::ReadyTally& tally) { account_.ready.add(tally.ready, tally.packets); }
   void take(const control::TableStatus& table);
   void take(const evidence::Answered& answer) { account_.answers.push_back({now(), answer}); }
   void take(const evidence::AcknowledgedRoute& route) { listed_.emplace_back(route, std::exchange(other_source_, {})); }

@@ -1,0 +1,84 @@
+#include "checker/field/allowances.hpp"
+
+#include <algorithm>
+
+#include "checker/limits.hpp"
+#include "scenario/load.hpp"
+
+namespace corvane::checker::field {
+namespace {
+
+using Kind = show::MachineFault::Kind;
+
+/// From show time until all that a node sends and plays is owed.
+constexpr Duration kReturn = kStartUp + kTableWait + kRelearning;
+
+/// A life that ends with neither a clean stop nor a recorded power cut excuses nothing until the next begins.
+Spans off_or_starting(const Account& account, const std::vector<TrueTime>& power_cuts) {
+  Spans times;
+  TrueTime off{-kForever};
+  for (auto life = account.lives.begin(); life != account.lives.end(); ++life) {
+    const TrueTime had_time = std::min(life->had_time.value_or(TrueTime::never()), life->booted + kLockLimit);
+    times += between(std::min(off, life->booted), had_time + kReturn);
+    const TrueTime next = life + 1 == account.lives.end() ? TrueTime::never() : (life + 1)->booted;
+    off = life->stopped ? *life->stopped - account.header.latency : next;
+    for (const TrueTime cut : power_cuts) {
+      if (cut > life->booted && cut < next) off = std::min(off, cut - kOutsideDating);
+    }
+  }
+  return account.lives.empty() ? times : times + between(off, TrueTime::never());
+}
+
+}  // namespace
+
+Result<Allowances> Allowances::load(const FaultRecord& record, std::span<const Account> accounts, TrueTime began) {
+  const std::chrono::system_clock::time_point since{Duration{began.ns} - kUtcOffset};
+  const auto faults = show::load_faults_of_a_real_show(record.file, record.machines, since);
+  if (!faults) return tl::unexpected(faults.error());
+  const auto span_of = [&](const show::MachineFault& fault) {
+    const TrueTime end = fault.length ? began + fault.at + *fault.length + kOutsideDating : TrueTime::never();
+    return between(began + fault.at - kOutsideDating, end);
+  };
+  Allowances made;
+  for (const show::MachineFault& fault : *faults) {
+    if (fault.kind == Kind::partition) made.partitions_.push_back(span_of(fault));
+  }
+  for (const Account& account : accounts) {
+    const auto home = record.homes.find(account.name());
+    if (home == record.homes.end())
+      return fail("the deployment has no node {}; name the folder that this show ran from", account.name());
+    Node& node = made.nodes_[&account];
+    std::vector<TrueTime> power_cuts;
+    for (const show::MachineFault& fault : *faults) {
+      const bool is_hit = std::ranges::count(fault.machines, home->second) > 0;
+      if (fault.kind == Kind::partition) node.is_beyond.push_back(is_hit);
+      if (fault.kind == Kind::pause && is_hit) node.absent += span_of(fault);
+      if (fault.kind == Kind::power_off && is_hit) power_cuts.push_back(began + fault.at);
+    }
+    node.absent += off_or_starting(account, power_cuts);
+    for (const auto& [stream, packets] : account.captured) made.senders_[stream] = &account;
+  }
+  return made;
+}
+
+Spans Allowances::excused(const Account& receiver, const RouteAccount& route) const {
+  if (route.running.empty()) return {};
+  const Node& near = nodes_.at(&receiver);
+  Spans times = near.absent;
+  if (const auto sender = senders_.find(route.stream); sender != senders_.end()) {
+    const Node& far = nodes_.at(sender->second);
+    times += far.absent;
+    for (std::size_t n = 0; n < partitions_.size(); ++n) {
+      if (near.is_beyond[n] != far.is_beyond[n]) times += partitions_[n];
+    }
+  }
+  const auto day_time_of = [&](media::PacketNumber packet) { return route.time_of(packet) - route.ahead_of_calendar; };
+  const auto packet_at = [&](TrueTime at) {
+    return route.cadence.first_from(media::sample_at(ShowTime{at.ns} + route.ahead_of_calendar - route.renumbering));
+  };
+  const Span all = hull(route.running);
+  times &= between(day_time_of(all.lower()) - 1s, day_time_of(all.upper()) + 1s);
+  return mapped(times, [&](Span span) { return Span{packet_at(start_of(span)), packet_at(end_of(span))}; });
+}
+
+}  // namespace corvane::checker::field
