@@ -56,6 +56,7 @@ class RecordingApi final : public control::ControllerApi {
   control::Leadership leadership() const override { return desk_.leadership(); }
   std::vector<control::Trouble> troubles() const override { return desk_.troubles(); }
   control::KeyProgress keys() const override { return desk_.keys(); }
+  bool is_on_trunks() const override { return desk_.is_on_trunks(); }
   std::optional<ShowTime> show_time() const override { return desk_.show_time(); }
   std::optional<media::FilePlace> file_place(media::SampleTime command) const override {
     return desk_.file_place(command);

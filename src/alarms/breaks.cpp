@@ -66,9 +66,10 @@ class Inquest {
   }
 
   /// A node is present on a leg if it, or anything beyond it, is heard there. Other makers' switches say nothing.
+  /// On trunks the show's switches play no part, so none can be at fault.
   bool explore(NodeId node, LinkId came_by, Leg leg) {
     homeward_[leg][node] = came_by;
-    bool present = hearsay_.age(node, leg) <= Hearsay::kSilent;
+    bool present = hearsay_.age(node, leg) <= Hearsay::kSilent || (hearsay_.is_on_trunks() && is_switch(node));
     for (const LinkId link : show_.nodes[node].ports) {
       if (is_switch(node) && link != came_by && !show_.links[link].removed)
         present |= explore(far_end(link, node), link, leg);
@@ -109,7 +110,7 @@ class Inquest {
   /// Other makers' switches may drop a host's traffic for reasons of their own, so only a link light accuses its cable.
   bool can_be_blamed(LinkId link) const {
     const show::Link& cable = show_.links[link];
-    if (show_.is_undescribed(link)) return false;
+    if (show_.is_undescribed(link) || hearsay_.is_on_trunks()) return false;
     return !show_.is_foreign_switch(cable.upper.node) || is_switch(cable.lower.node) || word_on(link) == Word::dead;
   }
 

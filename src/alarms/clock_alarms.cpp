@@ -6,6 +6,7 @@
 
 #include "alarms/findings.hpp"
 #include "show/identity.hpp"
+#include "show/latency.hpp"
 #include "show/voters.hpp"
 #include "timing/limits.hpp"
 
@@ -21,6 +22,13 @@ constexpr Duration kWrongCalendar = 10s;
 /// Software stamps or switches that ignore PTP leave a bound of tens of microseconds. A wider bound than this is a
 /// fault.
 constexpr Duration kWidestBuiltInBound = 250us;
+
+/// Behind a trunk the bound is half of the quickest round trip, however long that is. It is a fault once it takes up
+/// this share of the latency.
+constexpr int kLatencyOverWidestTrunkBound = 4;
+
+/// From a grandmaster to another node of its machine.
+constexpr int kStepsWithinAMachine = 2;
 
 struct Phrases {
   const char* title;
@@ -93,9 +101,13 @@ bool is_behind_unaware_switches(const Scene& scene, NodeId node) {
   });
 }
 
+bool is_behind_a_trunk(const Scene& scene, NodeId node) {
+  return scene.hearsay.is_on_trunks() && scene.hearsay.from(node)->clock.steps_removed > kStepsWithinAMachine;
+}
+
 bool measures_coarsely(const Scene& scene, NodeId node) {
-  return has_software_stamps(scene, node) || has_software_stamps(scene, scene.grandmaster) ||
-         is_behind_unaware_switches(scene, node);
+  return is_behind_a_trunk(scene, node) || has_software_stamps(scene, node) ||
+         has_software_stamps(scene, scene.grandmaster) || is_behind_unaware_switches(scene, node);
 }
 
 /// True for a clock that follows the leader as closely as its stamps and its switches allow, which is short of a lock.
@@ -103,7 +115,9 @@ bool is_at_its_best(const Scene& scene, NodeId node) {
   const timing::ClockStatus& clock = scene.hearsay.from(node)->clock;
   const bool follows =
       clock.reason == Reason::bound_too_wide || (clock.reason == Reason::slewing && clock.slew_left == 0s);
-  return clock.state != LockState::locked && follows && clock.bound <= kWidestBuiltInBound &&
+  const Duration widest =
+      is_behind_a_trunk(scene, node) ? show::latency_of(scene.show, node) / kLatencyOverWidestTrunkBound : 0ns;
+  return clock.state != LockState::locked && follows && clock.bound <= std::max(widest, kWidestBuiltInBound) &&
          measures_coarsely(scene, node);
 }
 
@@ -355,7 +369,9 @@ std::vector<std::string> notes_on_clocks(const Scene& scene, std::span<const Nod
   }
   return {fmt::format("{} cannot lock, because {}. The widest error bound is {}; a sample is 20.8 µs.",
                       counted(clocks.size(), "clock"),
-                      software ? "timestamps are made in software" : "the switches are not known to support PTP",
+                      scene.hearsay.is_on_trunks() ? "their time crosses trunks"
+                      : software                   ? "timestamps are made in software"
+                                                   : "the switches are not known to support PTP",
                       span_in_words(widest))};
 }
 

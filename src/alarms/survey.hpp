@@ -24,11 +24,12 @@ struct Survey {
   std::vector<control::Trouble> troubles{};
   control::KeyProgress keys{};
   std::vector<std::string> unheard_keepers{};
+  bool is_on_trunks = false;
   std::vector<FailedActivation> failed_activations{};  ///< of() leaves these to the NMOS node
 
   static Survey of(const control::ControllerApi& desk) {
-    return {desk.leadership(), desk.show_time(), desk.devices(), desk.notices(std::nullopt),
-            desk.colleagues(), desk.troubles(),  desk.keys(),    desk.unheard_keepers()};
+    return {desk.leadership(), desk.show_time(), desk.devices(),         desk.notices(std::nullopt), desk.colleagues(),
+            desk.troubles(),   desk.keys(),      desk.unheard_keepers(), desk.is_on_trunks()};
   }
 };
 
@@ -40,11 +41,14 @@ class Hearsay {
   /// It has missed three.
   static constexpr Duration kSilent = 3 * control::kStatusReportInterval + 100ms;
 
-  Hearsay(const Survey& survey, std::size_t nodes) : notices_(nodes), colleagues_(survey.colleagues) {
+  Hearsay(const Survey& survey, std::size_t nodes)
+      : notices_(nodes), colleagues_(survey.colleagues), is_on_trunks_(survey.is_on_trunks) {
     for (const control::Notice& notice : survey.notices) {
       if (notice.node < nodes) notices_[notice.node] = &notice;
     }
   }
+
+  bool is_on_trunks() const { return is_on_trunks_; }
 
   Duration age(NodeId node, Leg leg) const { return notices_[node] ? notices_[node]->age[leg] : Duration::max(); }
   Duration age(NodeId node) const { return std::min(age(node, Leg::red), age(node, Leg::blue)); }
@@ -68,6 +72,7 @@ class Hearsay {
  private:
   std::vector<const control::Notice*> notices_;
   std::span<const control::Notice> colleagues_;
+  bool is_on_trunks_;
 };
 
 }  // namespace corvane::alarms

@@ -40,6 +40,7 @@ std::string name_of(const show::Show& show, LinkId link) {
 std::string place(const Scene& scene, Leg leg, const Test& is_sick, Alarm& alarm, bool is_rare = false) {
   alarm.key = name(leg);
   alarm.network = leg;
+  if (scene.hearsay.is_on_trunks()) return "on the machines' switches or trunks";
   std::string text;
   for (const Suspects& suspects : blame(scene.show, scene.traces, leg, is_sick, is_rare)) {
     for (const LinkId link : suspects) {
@@ -74,7 +75,11 @@ Alarm loss_on(const Scene& scene, Leg leg) {
 }
 
 Alarm skew_on(const Scene& scene, Leg leg) {
-  const auto window_of = [&](const Trace& trace) { return show::skew_window_of(scene.show, trace.receiver); };
+  // The paths between machines differ by milliseconds as a rule, and the latency has been chosen for that.
+  const auto window_of = [&](const Trace& trace) {
+    return scene.hearsay.is_on_trunks() ? show::latency_of(scene.show, trace.receiver)
+                                        : show::skew_window_of(scene.show, trace.receiver);
+  };
   const auto lag = [&](const Trace& trace) { return trace.skew.value_or(0ns) * (leg == Leg::blue ? 1 : -1); };
   const Test is_sick = [&](const Trace& trace) { return lag(trace) > window_of(trace) * 3 / 4 && !is_excused(trace); };
   Duration worst{};

@@ -306,6 +306,9 @@ class ControllerApi {
   virtual Leadership leadership() const = 0;
   virtual KeyProgress keys() const = 0;
 
+  /// True if the nodes are on machines' own switches, joined by trunks. The show's switches then play no part.
+  virtual bool is_on_trunks() const = 0;
+
   /// As the devices tell it, so a little behind. Empty until one has.
   virtual std::optional<ShowTime> show_time() const = 0;
 

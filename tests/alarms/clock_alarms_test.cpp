@@ -1,8 +1,10 @@
 // Which alarm a clock's status raises.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "alarms/findings.hpp"
 #include "show/load.hpp"
+#include "show/names.hpp"
 
 namespace corvane::alarms {
 namespace {
@@ -35,6 +37,29 @@ bool has_wrong_time(std::chrono::seconds slew_left, Duration bound) {
 TEST(ACoarseClockThatSlews, HasTheWrongTimeOnlyIfItsEstimateIsBetterThanTheWayThatItHasToGo) {
   EXPECT_FALSE(has_wrong_time(1s, 1500us));
   EXPECT_TRUE(has_wrong_time(6s, 3500us));
+}
+
+TEST(AClockBehindATrunk, IsWellUntilItsBoundTakesAQuarterOfTheLatency) {
+  show::Show show = show::load_show("shows/club.toml").value();
+  show.latency = 100ms;
+  const NodeId leader = show::find_node(show, "gm-main").value();
+  const auto notes_if_well = [&](std::uint16_t steps, Duration bound) {
+    Survey survey{.is_on_trunks = true};
+    survey.notices = {{leader, {0s, 0s}}, {show::find_node(show, "foh-desk").value(), {0s, 0s}}};
+    survey.notices.front().bulletin.clock.state = timing::LockState::locked;
+    survey.notices.back().bulletin.clock = {
+        .reason = timing::Reason::bound_too_wide, .bound = bound, .steps_removed = steps};
+    const Hearsay hearsay(survey, show.nodes.size());
+    const Scene scene{show, leader, hearsay, {}, leader};
+    std::vector<Alarm> alarms;
+    find_clock_trouble(scene, alarms);
+    const std::vector<std::string> notes = notes_on_clocks(scene, clocks_at_their_best(scene));
+    EXPECT_EQ(std::ranges::count(alarms, Cause::clock_adrift, &Alarm::cause), notes.empty() ? 1 : 0);
+    return notes;
+  };
+  EXPECT_THAT(notes_if_well(3, 2ms), testing::ElementsAre(testing::ContainsRegex("crosses trunks.* 2.0 ms")));
+  EXPECT_TRUE(notes_if_well(3, 26ms).empty());
+  EXPECT_TRUE(notes_if_well(2, 40us).empty()) << "on the leader's own machine it ought to lock";
 }
 
 std::vector<Alarm> leg_alarms(const control::PortReport& red, const control::PortReport& blue,

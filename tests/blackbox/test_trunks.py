@@ -184,6 +184,42 @@ def test_outputs_are_within_100_us_after_10_s_and_no_bound_is_false(tmp_path, pa
     assert spread < 100e3
 
 
+@at_real_limits
+def test_status_tells_the_truth_and_check_excuses_only_the_recorded_faults(tmp_path, pace):
+    write_noise(tmp_path / "music.wav")
+    with open_hall(tmp_path, pace, own_mounts=True) as hall:
+        _, (a, b, c) = start_plant(hall, PLANT.replace("grandmaster =", 'switch = [{ name = "core" }]\ngrandmaster =').replace(
+            'name = "gm-', 'switch = "core", name = "gm-').replace('name = "control', 'switch = "core", name = "control').replace(
+            ", kind =", ', switch = "core", kind ='), THROUGH_THE_PATH, 0.4)
+
+        def status():
+            return json.loads(c.run(*crew_command(tmp_path, "status", "--json", "--controller", "127.0.0.1:8480")).stdout)
+
+        pace.sleep(14)
+        well = status()
+        assert well["verdict"] == "protected" and {it["cause"] for it in well["alarms"]} <= {"no-backup"}, well
+        assert "5 clocks cannot lock, because their time crosses trunks" in well["notes"][0]
+        cut_at = b.must("date", "--utc", "+%FT%T.%3NZ").strip()
+        b.power_off()
+        pace.sleep(5)
+        hurt = status()
+        assert hurt["verdict"] == "failing" and {"node-lost", "path-down"} <= {it["cause"] for it in hurt["alarms"]}, hurt
+        assert not {"cable-cut", "switch-down"} & {it["cause"] for it in hurt["alarms"]}, "the show's own play no part"
+        stop(pace, (a, c))
+
+    def judged(faults):
+        done = corvane("check", tmp_path, "--faults", as_file(faults, tmp_path / "faults.toml"), "--deployment", tmp_path / "out")
+        return done.returncode, json.loads((tmp_path / "report.json").read_text()) if done.returncode < 2 else done.stderr
+
+    code, true = judged(f'event = [{{ at = {cut_at}, do = "power-off", machine = "b" }}]')
+    assert (code, true["avoidable_gaps"]) == (0, 0) and true["gaps_true"] > 6000 and true["packets_owed"] > 70_000
+    for wrong in '"power-off", machine = "c"', '"pause", machine = "b", for = "1ms"', '"partition", machine = ["a", "b", "c"], for = "9s"':
+        code, false = judged(f"event = [{{ at = {cut_at}, do = {wrong} }}]")
+        assert (code, false["promises"]["play"]) == (1, "broken") and false["avoidable_gaps"] > 1000, wrong
+    assert judged(f'event = [{{ at = {cut_at}, do = "partition", machine = "b" }}]')[0] == 0
+    assert "machine" in judged('event = [{ at = "1s", do = "power-off", node = "box-b" }]')[1]
+
+
 def play_at_a_remote_site(folder, pace, seconds):
     noise = write_noise(folder / "music.wav")
     show = PLANT.replace('"amplifier", outputs = 6', '"amplifier", outputs = 6, latency = "300ms"')

@@ -95,6 +95,7 @@ class Controller final : public ControllerApi {
   std::map<std::string, std::string> memos() const override;
   Leadership leadership() const override;
   KeyProgress keys() const override;
+  bool is_on_trunks() const override { return key_server_.has_machine_switches(); }
   std::optional<ShowTime> show_time() const override;
   std::optional<media::FilePlace> file_place(media::SampleTime command) const override;
   void subscribe(std::function<void(const Event&)> listener) override;

@@ -28,6 +28,7 @@ class KeyServer {
   KeyServer(KeyStore& keys, ControlTransport& courier, LocalTime now,
             const std::vector<std::string>& machine_switches = {});
 
+  bool has_machine_switches() const { return !machine_switches_.empty(); }
   bool is_machine_switch(Uid uid) const { return machine_switches_.contains(uid); }
 
   /// `own` is this controller. Other makers' switches have no keys.
