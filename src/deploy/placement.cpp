@@ -22,8 +22,9 @@ constexpr int kFewVoters = 7;
 /// Trunks that are no fuller than this leave room for any edit, and the zones are then left together.
 constexpr double kEasyShare = 0.25;
 
-/// To shorten the streams' paths, a machine may take so much of its even share of the nodes' work.
-constexpr double kMostOfAShare = 1.25;
+/// The nodes' costs are the least that were measured, and a scene wakes them all at once. So a machine whose nodes take
+/// this share of its cores is as strained as one whose trunks are full.
+constexpr double kFullShareOfCores = 0.5;
 constexpr int kMostPasses = 6;
 
 bool is_installed(const show::Node& node) {
@@ -94,10 +95,9 @@ class Placer {
       }
     }
     filled_ = std::exchange(waiting_, {});
-    work_for_a_core_ = cost / cores;
   }
 
-  /// Moves the nodes that fill() placed, the busiest first, each to where it strains the trunks least.
+  /// Moves the nodes that fill() placed, the busiest first, each to where it strains trunks and cores least.
   void shorten_paths(const show::Machines& machines) {
     TrunkLoads loads(show_, machines, placement_);
     std::vector<double> work;
@@ -107,11 +107,11 @@ class Placer {
     for (int pass = 0; pass < kMostPasses && loads.peak() > kEasyShare; ++pass) {
       for (const NodeId node : filled_) {
         const show::MachineId from = loads.home_of(node);
+        work[from] -= costs_[node];
         const show::MachineId to = best_home(node, loads, work);
         loads.move(node, to);
-        if (to == from) continue;
-        work[from] -= costs_[node];
         work[to] += costs_[node];
+        if (to == from) continue;
         std::erase(placement_[from], node);
         placement_[to].push_back(node);
       }
@@ -136,16 +136,19 @@ class Placer {
     return std::accumulate(nodes.begin(), nodes.end(), 0.0, [&](double sum, NodeId it) { return sum + costs_[it]; });
   }
 
-  /// It leaves the node anywhere in `loads`.
+  /// `work` is without the node, which is left anywhere in `loads`.
   show::MachineId best_home(NodeId node, TrunkLoads& loads, const std::vector<double>& work) const {
     constexpr double kRounding = 1e-9;
+    const auto strain_at = [&](show::MachineId machine) {
+      const double full = kFullShareOfCores * machines_[machine].cores;
+      return loads.strain() + strain_of((work[machine] + costs_[node]) / full) - strain_of(work[machine] / full);
+    };
     show::MachineId best = loads.home_of(node);
-    double least = loads.strain();
+    double least = strain_at(best);
     for (show::MachineId machine = 0; machine < near_; ++machine) {
-      const double room = std::min(kMostOfAShare * work_for_a_core_, 1.0) * machines_[machine].cores - work[machine];
-      if (costs_[node] > room || !machines_[machine].card.empty()) continue;
+      if (work[machine] + costs_[node] > machines_[machine].cores || !machines_[machine].card.empty()) continue;
       loads.move(node, machine);
-      const double strain = loads.strain();
+      const double strain = strain_at(machine);
       if (strain >= least * (1 - kRounding)) continue;
       least = strain;
       best = machine;
@@ -185,7 +188,6 @@ class Placer {
   Placement placement_;
   std::vector<NodeId> waiting_;
   std::vector<NodeId> filled_;  ///< which nothing ties to their machines
-  double work_for_a_core_ = 0;
 };
 
 Result<> check_machines(const show::Show& show, const show::Machines& machines) {

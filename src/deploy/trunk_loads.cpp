@@ -95,7 +95,7 @@ double TrunkLoads::peak() const {
 double TrunkLoads::strain() const {
   double sum = 0;
   for (std::size_t machine = 0; machine < loads_.size(); ++machine) {
-    for (const double share : shares_of(machine)) sum += share * share * share * share;
+    for (const double share : shares_of(machine)) sum += strain_of(share);
   }
   return sum;
 }

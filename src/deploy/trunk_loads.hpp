@@ -5,6 +5,9 @@
 
 namespace corvane::deploy {
 
+/// Of using that share of something. It rises steeply, so that a sum is mostly the fullest things'.
+constexpr double strain_of(double share) { return share * share * share * share; }
+
 class TrunkLoads {
  public:
   struct Load {
