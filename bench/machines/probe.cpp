@@ -3,7 +3,7 @@
 //   c++ -std=c++20 -O2 -pthread probe.cpp -o probe
 //   probe SECONDS BYTES OWN_PLACE HOST...        on each machine
 //
-// Each millisecond it sends BYTES to every other host. For each second in which a path or a core was over 30 ms late,
+// Every 4 ms it sends BYTES to every other host. For each second in which a path or a core was over 30 ms late,
 // it prints the Unix time, which it was, and by how much. A path's delay is counted from its quickest.
 #include <netdb.h>
 #include <sched.h>
@@ -67,7 +67,7 @@ void send_all(int socket, std::size_t bytes, std::size_t own, const std::vector<
   take_top_priority();
   std::vector<char> datagram(std::max(bytes, sizeof(Stamp)));
   long number = 0;
-  for (auto due = Clock::now(); due < end; due = std::max(due + 1ms, Clock::now()), ++number) {
+  for (auto due = Clock::now(); due < end; due = std::max(due + 4ms, Clock::now()), ++number) {
     std::this_thread::sleep_until(due);
     const Stamp stamp{own, number, now_ms()};
     std::memcpy(datagram.data(), &stamp, sizeof stamp);
