@@ -369,7 +369,7 @@ std::vector<std::string> notes_on_clocks(const Scene& scene, std::span<const Nod
   }
   return {fmt::format("{} cannot lock, because {}. The widest error bound is {}; a sample is 20.8 µs.",
                       counted(clocks.size(), "clock"),
-                      scene.hearsay.is_on_trunks() ? "their time crosses trunks"
+                      scene.hearsay.is_on_trunks() ? "time crosses trunks"
                       : software                   ? "timestamps are made in software"
                                                    : "the switches are not known to support PTP",
                       span_in_words(widest))};

@@ -69,6 +69,8 @@ StateDirectory=corvane-%j-%i
 // systemd makes up a user for each kind of service, and one group for all, which lets the nodes plug in.
 constexpr char kPlugsIn[] = "Group=corvane_ports\n";
 
+// Its priority is above that of the nodes, all of whose frames it carries. In the unit itself, the drop-in that all
+// share would overrule that.
 constexpr char kSwitchDropIn[] = R"([Unit]
 Description=Corvane's %i switch
 PartOf=corvane.target
@@ -78,6 +80,7 @@ LoadCredential=%j.toml:/etc/corvane/switches/%i.toml
 ExecStart=
 ExecStart=corvane %j --machine %d/%j.toml --show /etc/corvane/show.toml --sockets /run/corvane-%i --own-group
 RuntimeDirectory=corvane-%i
+CPUSchedulingPriority=60
 StateDirectory=
 StateDirectory=corvane-%j-%i
 )";

@@ -65,6 +65,7 @@ def test_systemd_accepts_the_units_and_only_controllers_get_the_shows_key(tmp_pa
         assert f"StateDirectory: {unit.removesuffix('.service').replace('@', '-')}\n" in loaded.stdout, loaded.stderr
         assert ("NetworkNamespacePath: /run/netns/corvane-amp-1" in loaded.stdout) == (machine == "c" and machines == OVERLAYS)
         assert ("Group: corvane_ports\n" in loaded.stdout) == (machines == MACHINES)
+        assert f"CPUSchedulingPriority: {60 if 'switch' in unit else 50}\n" in loaded.stdout
         assert "DynamicUser: yes" in loaded.stdout and f"Wants={unit}" in (units / "corvane.target").read_text()
 
 

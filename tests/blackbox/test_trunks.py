@@ -198,7 +198,7 @@ def test_status_tells_the_truth_and_check_excuses_only_the_recorded_faults(tmp_p
         pace.sleep(14)
         well = status()
         assert well["verdict"] == "protected" and {it["cause"] for it in well["alarms"]} <= {"no-backup"}, well
-        assert "5 clocks cannot lock, because their time crosses trunks" in well["notes"][0]
+        assert "5 clocks cannot lock, because time crosses trunks" in well["notes"][0]
         cut_at = b.must("date", "--utc", "+%FT%T.%3NZ").strip()
         b.power_off()
         pace.sleep(5)
