@@ -188,7 +188,8 @@ Result<Exit> run_for_machine(const Arguments& arguments, const SwitchHooks& hook
     return switching::plan_machine_switch(*show, own, *cabling);
   });
   if (!plan) return tl::unexpected(plan.error());
-  return run_until_stopped({std::move(*plan)}, switching::tick_for(show::latencies(*show).shortest), arguments, hooks);
+  return run_until_stopped({std::move(*plan)}, switching::tick_on_trunks(show::latencies(*show).shortest), arguments,
+                           hooks);
 }
 
 }  // namespace

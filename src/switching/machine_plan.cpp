@@ -43,6 +43,8 @@ void add_port(SwitchPlan& plan, PortPlan port, fabric::PortKind kind, fabric::Po
 
 }  // namespace
 
+Duration tick_on_trunks(Duration latency) { return std::clamp<Duration>(latency / 100, tick_for(latency), 1ms); }
+
 Result<SwitchPlan> plan_machine_switch(show::Show show, const deploy::MachineSwitch& own, const Cabling& cabling) {
   const Duration latency = std::max(show::latencies(show).longest, kShortestRepair);
   SwitchPlan plan{.name = own.name, .config = bare_config(std::move(show), own), .keys = own.keys};

@@ -90,10 +90,10 @@ route = [{ stream = "music", to = "amp-*" }])");
   EXPECT_EQ(copies_out(), std::vector<long>(10));
 }
 
-TEST(Placement, NarrowStenholtTakesUnder60PercentOfTwelveMachinesPaths) {
+TEST(Placement, NarrowStenholtTakesUnder30PercentOfTwelveMachinesPaths) {
   const show::Show show = show::load_show(CORVANE_SOURCE_DIR "/shows/stenholt.toml", {.narrow = true}).value();
   const show::Machines machines = show::parse_machines(R"(machine = [{ name = "m{1..12}", cores = 8 }])").value();
-  EXPECT_LT(TrunkLoads(show, machines, place(show, machines).value()).peak(), 0.6);
+  EXPECT_LT(TrunkLoads(show, machines, place(show, machines).value()).peak(), 0.3);
 }
 
 std::string home_of(std::string_view name, const show::Show& show, const show::Machines& machines) {
