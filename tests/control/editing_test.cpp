@@ -81,6 +81,16 @@ TEST_F(Editing, AnApplyThatAltersEitherSourceOfARouteWaitsForTheSelectedOne) {
   EXPECT_EQ(outcome_after(2s, apply), Outcome::acknowledged);
 }
 
+TEST_F(Editing, AnApplyThatChangesABackupWaitsForItsRackThoughAPendingPatchIsToReplaceThatRoute) {
+  model.node(0).power_off();
+  ASSERT_EQ(ask(add(0, 0, 2)).outcome, Outcome::pending);
+  const Reply apply =
+      ask(ApplyShow{model.edited_file([](Plant& it) { it.devices[0].feeds[0].backup = {.stream = 1}; })}, 6s);
+  EXPECT_EQ(apply.outcome, Outcome::pending);
+  model.node(0).power_on();
+  EXPECT_EQ(outcome_after(3s, apply), Outcome::acknowledged);
+}
+
 TEST_F(Editing, RedAndThenBlueIsNotBothAtOnce) {
   model.node(0).cut = {false, true};
   const Reply addition = ask(add(0, 4, 1));

@@ -419,8 +419,8 @@ void Outcomes::note_doubts(Key key, const Found& found) {
   const bool has_lost_a_refusal = entry.reply.refusal != Refusal::none && entry.reply.refusal != Refusal::id_reused &&
                                   !found.log->is_inherited(entry) && std::ranges::any_of(entry.receivers, knew_of_it);
   const bool has_gone_back = receivers_.store_has_gone_back();
-  const bool is_in_doubt =
-      may_have_ended(key.first) || has_lost_a_refusal || (has_gone_back && found.log->is_inherited(entry));
+  const bool is_in_doubt = may_have_ended(key.first) || (has_lost_a_refusal && !show_.has_read_keepers()) ||
+                           (has_gone_back && found.log->is_inherited(entry));
   if (is_in_doubt && !entry.awaits_keepers) found.edit().awaits_keepers = true;
 
   if (is_retry(key.first) && has_gone_back && !entry.may_have_run && !entry.receivers.empty() &&

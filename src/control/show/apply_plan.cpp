@@ -269,6 +269,13 @@ bool has_same_patch(const Plant& plant, const Plant::Device& device, const Plant
          std::ranges::equal(uses_in_file(plant, device), uses_in_file(next, later), is_same_route);
 }
 
+/// Whether the next file gives one of the receiver's routes another backup. The table's outlook may hide that, by
+/// requests that can yet be refused or lost.
+bool patches_backups(const Plant& plant, const Plant::Device& device, const Plant& next) {
+  return same_in(next, device)->file_patching == FilePatching::changes &&
+         !outputs_with_other_backups(plant, device, next).empty();
+}
+
 /// Lists the receiver's losses, and the routes that the file adds in `part`. Returns the streams that it will play.
 /// Only what differs from the last file is patched, so the crew's own edits stay.
 Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& next, bool ends_a_fork,
@@ -438,6 +445,7 @@ ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next, const st
     } else if (later->placed != old.placed) {
       part.set_proof(proto::ApplyPart::ALL);
     } else if (std::ranges::any_of(plan.receipt.altered_streams(), is_taken) ||
+               patches_backups(current, old, next.plant) ||
                !sounds_the_same(facts.show.settings_of(old.node), next.settings_of(later->node))) {
       part.set_proof(proto::ApplyPart::ALTERED);
     }
