@@ -40,11 +40,16 @@ The steps are enough: if no rack had the scene when this one attached to a leade
 | 761000709 | Product | One leader told a refusal as `superseded`, and left that with the keepers. The next had an earlier copy of the store from the same life, which never proves old, and said `refused` from the rack's receipt | A refusal that only a receipt remembers waits for the keepers |
 | 762000060 | Product | A removed rack reports only to the controller that asked last, and no leader asked. So a retry of an acknowledged patch was `superseded`, with the receipt in reach | A leader polls a removed rack until it has heard it |
 | 769000109 | Product | An apply altered a route's unselected source, and was acknowledged while neither source came | It waits for the selected one |
+| 763000989 | Product | An apply took a backup source from a route of a rack that was off. Pending patches were to replace that route, so it did not wait. They were then lost with the store | It waits whenever the files differ in a backup, as it did for a route |
+| 763001515 | Checker | A rack took a gain, and was removed before the outcome, which so did not list it. Earlier tries had been turned away, so the checker took it for one that a retry had left out | The first try to be accepted names the receivers |
+| 765000814 | Checker | Two stores planned a restore's mutes for different outputs. The rack took the later try, and the earlier was acknowledged by its receipt. The restore itself looks at the outputs before it goes on | Only what every try named is owed, as it already was for earlier tries |
 | 760000695 | Checker | A store founded its file because the crew's `show reset` insisted. No record of a request is made before there is a show | The crew's `told` says when it began to wait |
 | 760001934, 760003078 | Checker | A box that starts again as another node plays out what its converter holds, and may wait for its table as after a power-up | Both are allowed |
 | 760002137 | Checker | A restore was owed the labels of all its tries, which named other uids | Only those of its last |
 | 760003921 | Checker | A route with a delay of 1 s was replaced as show time came, and left no record. A gain waited for its tail | That wait is allowed. The rack cannot tell whether a packet had gone in |
 | 763000190 | Checker | A reset does not wait for a rack that the crew says is off. The checker and the manual did not know | They do. The rack is still held to it once it is in touch |
+
+Our first fix for 761000709 also had the keepers save every such refusal. That broke `Words.ARefusalOutlivesTheStoreHoweverSoonItsCopyComes`, and we missed it in a run's last lines. The doubt now ends once the keepers have been read.
 
 **One changed outcome is left, as a limit.** If the removed rack cannot be heard at all, and the store and the keepers lack the outcome, the retry is still `superseded`.
 The only other answer is `unavailable` for ever, also on the common night on which the rack was dead all along. No night of the sweep met it.

@@ -71,11 +71,11 @@ TrueTime when_stepped(const CheckContext& context, NodeId cables, const Request&
   return TrueTime::never();
 }
 
-/// A receiver may have taken an earlier try, when it had fewer outputs.
+/// A receiver may have taken another try: from when it had fewer outputs, or a restore's from another store.
 bool is_in_every_try(const CheckContext& context, const Request& request, NodeId place, std::int64_t output,
                      Setting setting) {
-  return !request.is_retry() || std::ranges::all_of(context.requests.all(), [&](const Request& it) {
-    return it.head.request != request.head.request || it.accepted > request.accepted || !it.settings.contains(place) ||
+  return std::ranges::all_of(context.requests.all(), [&](const Request& it) {
+    return it.head.request != request.head.request || it.accepted > request.closed || !it.settings.contains(place) ||
            settings_in(it, place).contains({output, setting});
   });
 }

@@ -23,7 +23,9 @@ void give_retries_their_settings(std::deque<Request>& requests) {
   for (Request& request : requests) {
     if (request.reply.order == 0) continue;
     auto& known = earlier[request.head.request];
-    request.retried_settings = known;
+    // An outcome does not list a receiver that has left the show, and is `superseded` if that had a part.
+    const bool may_omit_one = known.empty() && request.reply.outcome == control::Outcome::superseded;
+    request.retried_settings = may_omit_one ? request.settings : known;
     // An outcome that comes from the keepers lists no receivers.
     const bool is_carried_out = request.is_acknowledged() || request.reply.outcome == control::Outcome::unprotected;
     if (!known.empty() && is_carried_out && request.settled.empty())

@@ -2,8 +2,9 @@
 
 import pytest
 from forgery import SECOND
-from test_check_edges import EMPTY, answer_at
+from test_check_edges import EMPTY, answer_at, last_word
 from test_check_lost_copies import mute
+from test_check_mixed_nights import leave_out_amp
 from test_check_rare_nights import WITHOUT_AMP
 from test_check_requests import SHOW, add, end_as, forget_requests, id_at, night, off
 from test_check_restores import crew
@@ -138,3 +139,23 @@ def test_a_reset_need_not_wait_for_a_rack_only_if_that_is_named_as_off_by(tmp_pa
     for asked in forged.find("control", "asked"):
         asked[4] = 0
     assert_caught(forged, "dj had not begun on output 1")
+
+
+@pytest.mark.parametrize("outcome, may_have_taken_it", [("superseded", True), ("acknowledged", False)])
+def test_a_rack_that_an_outcome_does_not_list_may_have_taken_the_first_try_to_be_accepted(tmp_path, outcome, may_have_taken_it):
+    forged = night(tmp_path, crew(8, "set-outputs", ', role = "amplifier", node = "*", gain_db = -20'))
+    leave_out_amp(forged, 8)
+    last_word(forged, 8)[0][4] = forged.find("conductor", "told")[0][3] = outcome
+    for record in forged.find("control", "request")[0][1:], ["reply", id_at(forged, 8), 0, "pending", "-", "-"]:
+        forged.add("control", 5 * SECOND, *record)
+    assert ("amp output 1: was at -20 dB" not in forged.check().stdout) == may_have_taken_it
+
+
+@pytest.mark.parametrize("tried_at, is_owed", [(8 * SECOND + 1, False), (9 * SECOND, True)], ids=["before its answer", "after it"])
+def test_a_mute_is_not_owed_on_an_output_that_a_later_try_left_out_if_that_came(tmp_path, tried_at, is_owed):
+    forged = night(tmp_path, mute(8, "true").replace("channels = 1", "channels = 2"))
+    forged.remove("amp", [level for level in forged.find("amp", "level", 8) if level[2] == 1])
+    request, adjust = (forged.find("control", word)[0][1:] for word in ("request", "adjust"))
+    for record in request, [*adjust[:3], 1, *adjust[4:]], ["reply", request[1], 7, "pending", "-", "-"]:
+        forged.add("control", tried_at, *record)
+    assert ("had not been muted" in forged.check().stdout) == is_owed
