@@ -23,14 +23,14 @@ class Forecast {
   /// Only for lines that another core uses too.
   void will_write(const void* from, std::size_t bytes = 1) { note(from, bytes, kToWrite); }
 
-  /// The first `bytes` of an object, and the table of its virtual functions.
+  /// The first `bytes` of an object, and the start of its table of virtual functions.
   template <class Object>
   void will_use(const Object& object, std::size_t bytes = sizeof(Object)) {
     will_read(&object, bytes);
     if constexpr (std::is_polymorphic_v<Object>) {
       const void* table = nullptr;
       std::memcpy(&table, static_cast<const void*>(&object), sizeof table);
-      will_read(table, kCacheLineBytes);
+      will_read(table, 2 * kCacheLineBytes);
     }
   }
 
@@ -43,20 +43,20 @@ class Forecast {
   bool is_full() const { return count_ == spans_.size(); }
   void clear() { count_ = 0; }
 
-  /// Calls `visit(line, is_written)` for each cache line.
+  /// Calls `visit(first line, how many, is_written)` for each span.
   template <class Visit>
-  [[gnu::always_inline]] void for_each_line(const Visit& visit) const {
+  [[gnu::always_inline]] void for_each_span(const Visit& visit) const {
     for (const std::uintptr_t span : std::span(spans_).first(count_)) {
-      const std::uintptr_t first = span / kCacheLineBytes * kCacheLineBytes;
-      for (std::uintptr_t line = 0; line <= span % kMostLines; ++line)
-        visit(std::bit_cast<const void*>(first + line * kCacheLineBytes), (span & kToWrite) != 0);
+      visit(std::bit_cast<const std::uint8_t*>(span / kCacheLineBytes * kCacheLineBytes), span % kMostLines + 1,
+            (span & kToWrite) != 0);
     }
   }
 
-  [[gnu::always_inline]] void fetch() const {
-    for_each_line(
-        [](const void* line, bool is_written) { is_written ? prefetch_to_write(line) : prefetch_to_read(line); });
-  }
+  void fetch() const;
+
+  /// The C library's functions that every turn calls. Their code is in the cache, since all processes share it. What is
+  /// cold is each one's own page tables.
+  void will_call_library();
 
  private:
   // A span is the address of its first line. The bits below that hold how many more lines it has, and kToWrite.

@@ -67,6 +67,10 @@ CORVANE_WIDE_VECTORS std::uint32_t digest_of(Bytes content) {
 
 std::uint32_t content_digest(Bytes content) { return digest_of(content); }
 
+void forecast_content_digest(Forecast& forecast, std::size_t longest) {
+  forecast.will_read(kDigestKey.data(), std::min(longest + kBlockBytes, sizeof kDigestKey));
+}
+
 CopyCheck::CopyCheck(const Cadence& cadence, Duration latency) : entries_(packets_to_remember(cadence, latency)) {}
 
 bool CopyCheck::agrees(Leg leg, PacketNumber packet, std::uint32_t digest, LocalTime arrived) {

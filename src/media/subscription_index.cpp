@@ -10,6 +10,7 @@ namespace corvane::media {
 SubscriptionIndex::SubscriptionIndex(std::vector<Subscription*> subscriptions)
     : subscriptions_(std::move(subscriptions)) {
   for (Subscription* subscription : subscriptions_) {
+    longest_packet_ = std::max(longest_packet_, subscription->packetiser.largest_packet());
     for (const Leg leg : kLegs) {
       const Flow& flow = subscription->stream.flows[leg];
       memberships_.push_back({key_of(leg, flow.group), flow.source, subscription});
@@ -34,6 +35,8 @@ void SubscriptionIndex::prefetch() const {
 }
 
 void SubscriptionIndex::forecast(Forecast& forecast, bool sweeps) const {
+  if (subscriptions_.empty()) return;
+  forecast_content_digest(forecast, longest_packet_);
   forecast.will_read(memberships_.data(), memberships_.size() * sizeof(Membership));
   forecast.will_read(subscriptions_.data(), subscriptions_.size() * sizeof(void*));
   for (const Subscription* subscription : subscriptions_) {

@@ -54,6 +54,7 @@ class SubscriptionIndex {
 
   std::vector<Membership> memberships_;  ///< sorted
   std::vector<Subscription*> subscriptions_;
+  std::size_t longest_packet_ = 0;
 };
 
 }  // namespace corvane::media

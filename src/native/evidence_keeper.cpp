@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "native/host_clock.hpp"
+#include "os/scheduling.hpp"
 
 namespace corvane::native {
 namespace {
@@ -69,6 +70,7 @@ void EvidenceKeeper::hand_over() {
 void EvidenceKeeper::write_until(const std::stop_token& stop) {
   const sched_param ordinary{};
   pthread_setschedparam(pthread_self(), SCHED_OTHER, &ordinary);
+  os::wake_with_others();
   bool failing = false;
   TrueTime sync_due = machine_now() + kSyncInterval;
   for (bool last = false; !last;) {

@@ -102,7 +102,7 @@ void MediaLane::stop_own_task() {
   if (task == nullptr) return;
   wake();
   while (is_serving_) std::this_thread::sleep_for(100us);
-  witness_.move_to(machine_now());
+  move_to(machine_now());
   task->begin_turn(now());
 }
 
@@ -149,6 +149,7 @@ bool MediaLane::wait() {
   const bool is_woken = is_watching ? watched_.front().revents != 0 : wake_.sleep_until(until);
   forecast_.fetch();
   if (is_woken) wake_.clear();
+  if (!is_woken && !is_watching && pacer_.is_leisurely()) network_.lane_woke().set(until);
   sleeps_until_ = std::max(until, witness_.now());
   return resting;
 }
@@ -164,8 +165,12 @@ void MediaLane::make_forecast() {
   forecast_.will_read(this, &witness_);
   forecast_.will_read(&through_card_, &grace_);
   forecast_.will_use(*this, 1);
+  forecast_.will_use<MediaLeg::Taker>(*this);
+  forecast_.will_use(through_card_, 1);
+  forecast_.will_call_library();
   const auto deepest = reinterpret_cast<std::uintptr_t>(__builtin_frame_address(0)) - kStackOfATurn * 3 / 4;
   forecast_.will_read(std::bit_cast<const void*>(deepest), kStackOfATurn);
+  forecast_.will_use(network_.lane_woke());
   crystal_.forecast(forecast_);
   for (const Leg leg : kLegs) legs_[leg]->forecast(forecast_);
   inputs_.forecast(forecast_);
@@ -204,7 +209,7 @@ void MediaLane::stand_by() {
       turn_due_ = {};
     }
   }
-  witness_.move_to(machine_now());
+  move_to(machine_now());
   turn_due_ = std::min(turn_due_, now() + kLongestSleep);
   if (now() >= turn_due_ || (next_alarm() <= witness_.now() && is_first_lane_overdue())) {
     take_turn(true);
@@ -267,7 +272,7 @@ void MediaLane::run_task() {
 // What is due to be sent does not wait for a second batch.
 TrueTime MediaLane::begin_batch() {
   if (std::exchange(has_unrun_batch_, false) && now() >= due_) run_task();
-  witness_.move_to(machine_now());
+  move_to(machine_now());
   task_->begin_turn(now());
   return witness_.now();
 }
@@ -283,7 +288,7 @@ recording::WordClock::Tick MediaLane::tick() {
   sample_clock_.update();
   const auto& [count, renumbering] = sample_clock_.get();
   const TrueTime fresh = machine_now();
-  if (is_standby_) witness_.move_to(fresh);  // see evidence::RecordMerger
+  if (is_standby_) move_to(fresh);  // see evidence::RecordMerger
   return {fresh, count ? count->show_time(crystal_.read(fresh)) : ShowTime{}, renumbering};
 }
 

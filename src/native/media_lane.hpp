@@ -87,7 +87,11 @@ class MediaLane final : public platform::MediaThread,
   Pacer::Card card() const;
   LocalTime millisecond_began();
   void run_task();
-  LocalTime now() const { return crystal_.read(witness_.now()); }
+  LocalTime now() const { return now_; }
+  void move_to(TrueTime now) {
+    witness_.move_to(now);
+    now_ = crystal_.read(now);
+  }
 
   Tick tick() override;
   void count_discard(PortId port, platform::Discard why) override;
@@ -95,7 +99,7 @@ class MediaLane final : public platform::MediaThread,
   void arrived(Leg leg, const wire::Datagram& datagram, TrueTime at) override;
   void foresee(std::span<const Bytes> payloads) override { task_->foresee(payloads); }
 
-  NodeNetwork& network_;  ///< for control
+  NodeNetwork& network_;  ///< for control, but for lane_woke()
   WakeEvent own_wake_;
   WakeEvent& wake_;  ///< its own, or for the first lane the sound card's
   PerLeg<MediaLeg*> legs_;
@@ -113,6 +117,7 @@ class MediaLane final : public platform::MediaThread,
   recording::StatusRecorder status_recorder_;
   Pacer pacer_;
   std::vector<pollfd> watched_;
+  LocalTime now_ = crystal_.read(witness_.now());
   LocalTime due_;
   TrueTime sleeps_until_;
   Duration expected_rest_{};  ///< after this turn, going by the last

@@ -10,6 +10,7 @@
 #include "native/evidence_keeper.hpp"
 #include "native/host_clock.hpp"
 #include "native/log_time.hpp"
+#include "os/scheduling.hpp"
 #include "show/latency.hpp"
 
 namespace corvane::native {
@@ -24,7 +25,7 @@ constexpr std::size_t kLongestBacklog = 800'000;
 constexpr std::size_t kRecordsBetweenLooks = 1000;
 
 /// A queue has this many times the room that most nodes ever use.
-constexpr std::size_t kSpareRoom = 16;
+constexpr std::size_t kSpareRoom = 32;
 
 /// A lane writes a record for each packet that the node sends. The show may give it more streams as it runs.
 std::size_t room_to_send(const show::Show& show, NodeId node) {
@@ -102,6 +103,7 @@ NodeLog::NodeLog(const show::Show& show, NodeId node, std::size_t threads,
   for (std::size_t thread = 0; thread < threads; ++thread) inputs_.emplace_back(room_for(thread));
   LogTime::set_time_zone(show.timing.time_zone_minutes);
   thread_ = std::jthread([this](const std::stop_token& stop) {
+    os::wake_with_others();
     for (TrueTime report_due = machine_now(); !stop.stop_requested();) {
       std::this_thread::sleep_for(pace_.interval());
       drain(false);
@@ -116,8 +118,12 @@ NodeLog::NodeLog(const show::Show& show, NodeId node, std::size_t threads,
 
 NodeLog::Input::Queue::Queue(std::size_t records)
     : memory(SharedMemory::create_unnamed(MessageRing::footprint((records + 1) * evidence::RecordWriter::kMostBytes))) {
-  // So that the writer meets a page fault only when the log's thread is held up.
-  memory.touch(0, memory.bytes().size() / kSpareRoom);
+  touch_room_for(records / kSpareRoom);
+}
+
+void NodeLog::Input::Queue::touch_room_for(std::size_t records) {
+  const std::size_t bytes = std::min(2 * records * evidence::RecordWriter::kMostBytes, memory.bytes().size());
+  if (bytes > touched) memory.touch(0, touched = bytes);
 }
 
 void NodeLog::Input::write(const evidence::Record& record) {
@@ -142,7 +148,9 @@ std::size_t NodeLog::Input::pass_on(evidence::Sink& sink) {
   const Queue* last = in_use;
   for (std::size_t taken = 0;; queues.pop_front()) {
     taken += evidence::read_records(queues.front().ring, sink);
-    if (&queues.front() == last) return taken;
+    if (&queues.front() != last) continue;
+    queues.back().touch_room_for(taken);
+    return taken;
   }
 }
 

@@ -51,9 +51,13 @@ class NodeLog final : private evidence::Sink {
     struct Queue {
       explicit Queue(std::size_t records);
 
+      /// So that the writer meets a page fault only in a backlog that is twice as long as any before.
+      void touch_room_for(std::size_t records);
+
       SharedMemory memory;
       MessageRing ring{memory.bytes()};
       evidence::RecordWriter writer{ring};
+      std::size_t touched = 0;  ///< in bytes
     };
 
     explicit Input(std::size_t records) : room(records), newest(&queues.emplace_back(room)), in_use(newest.load()) {}

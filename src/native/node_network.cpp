@@ -4,6 +4,7 @@
 
 #include "native/kernel_leg.hpp"
 #include "native/memory_leg.hpp"
+#include "native/shared_wake.hpp"
 
 namespace corvane::native {
 namespace {
@@ -40,6 +41,7 @@ Result<std::unique_ptr<NodeNetwork>> NodeNetwork::open(const Settings& settings)
   }
   for (const Leg leg : kLegs) spdlog::info("{} is {}", name(leg), network->legs_[leg]->describe());
   if (!is_jack(names.red) && !is_jack(names.blue)) network->exit_probe_.emplace(names);
+  network->is_on_memory_ports_ = is_jack(names.red) && is_jack(names.blue);
   return network;
 }
 
@@ -59,7 +61,9 @@ Result<std::unique_ptr<NetworkLeg>> NodeNetwork::open_leg(Leg leg, const Setting
 void NodeNetwork::wait(TrueTime until, Sleep sleep) {
   watched_.assign(1, woken_.to_watch());
   for (const Leg leg : kLegs) until = std::min(until, legs_[leg]->watch(watched_, sleep));
-  wait_for(watched_, until - machine_now());
+  const TrueTime now = machine_now();
+  if (is_on_memory_ports_ && sleep == Sleep::through_timing) until = with_lane(until, now, lane_woke_.get());
+  wait_for(watched_, until - now);
 }
 
 void NodeNetwork::collect(Turn& turn) {

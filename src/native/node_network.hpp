@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "base/relaxed.hpp"
 #include "native/network_leg.hpp"
 #include "native/peer_exit_probe.hpp"
 #include "native/time_sources.hpp"
@@ -26,6 +27,9 @@ class NodeNetwork final : public platform::Network, public recording::DiscardCou
   NetworkLeg& leg(Leg which) { return *legs_[which]; }
 
   /// Any thread may raise it, to end wait().
+  /// When the first lane's timer last woke it, if that is on a grid of milliseconds. Only that lane writes it.
+  Relaxed<TrueTime>& lane_woke() { return lane_woke_; }
+
   WakeEvent& control_wake() { return woken_; }
 
   /// Sleeps until `until` at most.
@@ -59,6 +63,8 @@ class NodeNetwork final : public platform::Network, public recording::DiscardCou
   PerLeg<std::unique_ptr<NetworkLeg>> legs_;
   std::optional<PeerExitProbe> exit_probe_;  ///< if both legs are the kernel's
   std::vector<pollfd> watched_;
+  bool is_on_memory_ports_ = false;
+  Relaxed<TrueTime> lane_woke_;
 };
 
 }  // namespace corvane::native

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "nodes/send_grid.hpp"
+
 namespace corvane::nodes {
 namespace {
 
@@ -15,9 +17,6 @@ constexpr Duration kSourceWait = 20ms;
 /// A sound card delivers a period at once, and then wakes the engine. This much of it is sent straight away, and the
 /// rest of a longer period at its own pace, so that no switch gets a long burst.
 constexpr Duration kCardBurst = 2ms;
-
-/// ST 2110-21 lets a wide sender be 16 packets ahead of its pace. That leaves a lane four packets' time to wake late.
-constexpr int kBurstPackets = 12;
 
 /// How long after its time a packet is first tried.
 Duration first_try(Duration capture_delay) {
@@ -183,9 +182,8 @@ ShowTime MediaEngine::send_due(Running& running, ShowTime now) {
     batch_.send(running.sending, *packet, sender.tell(player_.clock().renumbering()));
     batch_.add(nullptr, *packet);
   }
-  if (threads_ == media::Threads::one || !running.sending.goes_in_bursts()) return sender.next_time() + delay;
-  return sender.next_time() + delay +
-         from_seconds((kBurstPackets - 1) / sender.packetiser().cadence().packets_per_second());
+  const ShowTime due = sender.next_time() + delay;
+  return threads_ == media::Threads::one ? due : turn_to_send(running.sending, due);
 }
 
 media::HandOver MediaEngine::play(media::Block block) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "nodes/send_grid.hpp"
 #include "platform/lane_schedule.hpp"
 
 namespace corvane::nodes {
@@ -50,7 +51,8 @@ void StandbyEngine::send_overdue(const Stream& stream, ShowTime now) {
   const media::Sender& sender = stream.sending.sender;
   const media::Cadence& cadence = sender.packetiser().cadence();
   media::Renumbering renumbering = player_.clock().renumbering();
-  const ShowTime overdue = now + cadence.head_start(renumbering.total) - kOverdue;
+  const Duration first_lanes_wait = goes_each_millisecond(sender) ? Duration{(now - kOverdue).ns} % 1ms : 0ns;
+  const ShowTime overdue = now + cadence.head_start(renumbering.total) - kOverdue - first_lanes_wait;
   media::PacketNumber packet = stream.progress->next.get();
   if (packet == 0 || cadence.send_time(packet) > overdue) return;
   if (!platform_.converters().has_source(sender.stream())) return;

@@ -113,6 +113,8 @@ void prefer_short_time_slices() {
 
 void wake_promptly() { prctl(PR_SET_TIMERSLACK, 1); }
 
+void wake_with_others() { prctl(PR_SET_TIMERSLACK, 2'000'000); }
+
 void rouse(int id) { kill(id, SIGURG); }
 
 // A handler ends a timed sleep whatever its flags, and with this one it disturbs no other call.

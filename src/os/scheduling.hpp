@@ -40,6 +40,9 @@ void prefer_short_time_slices();
 /// Makes the calling thread's sleeps end when they are due, not up to 50 µs later.
 void wake_promptly();
 
+/// Lets an ordinary thread's sleeps last up to 2 ms longer, so that they end with another thread's timer interrupt.
+void wake_with_others();
+
 /// Ends the sleep of the process `id`, if it has called sleep_lightly(). Any other takes no notice.
 void rouse(int id);
 void sleep_lightly();

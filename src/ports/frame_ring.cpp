@@ -24,8 +24,8 @@ struct RecordHeader {
 constexpr std::size_t kAlignment = sizeof(RecordHeader);
 constexpr std::size_t kRecordRoom = FrameRing::kBlockBytes - kAlignment;
 
-/// Of a block that a reader has come to. Its writer will have got this far, unless the two run side by side.
-constexpr std::size_t kFirstLines = 512;
+/// What another core has written is slow to come, but many lines can be on their way at once.
+constexpr std::size_t kReadAhead = 2048;
 
 constexpr std::size_t record_bytes(std::size_t length) {
   return sizeof(RecordHeader) + (length + kAlignment - 1) / kAlignment * kAlignment;
@@ -52,6 +52,7 @@ std::atomic<FrameRing::Position>* position_at(MutableBytes memory, std::size_t l
 struct FrameRing::Block {
   /// Changes before the block is written again, so a reader that checks it after copying has a whole frame.
   std::atomic<std::uint64_t> serial;
+  std::atomic<std::uint32_t> next;  ///< once the block is full. It only tells a reader what to prefetch
   alignas(kAlignment) std::array<std::uint8_t, kRecordRoom> records;
 
   RecordHeader& header_at(std::size_t offset) { return *reinterpret_cast<RecordHeader*>(&records[offset]); }
@@ -110,6 +111,7 @@ void FrameWriter::forecast(Forecast& forecast, std::size_t bytes) const {
   // As a rule the reader has finished with every block but this one, and the last of those is used first.
   forecast.will_read(&in_use_.front());
   forecast.will_read(free_.data());
+  forecast.will_write(&ring_.block_at(position_).next);
   forecast.will_read(ring_.positions_.first_reader);
   if (in_use_.size() > 1)
     forecast.will_write(&ring_.block_at(start_of(0, in_use_[in_use_.size() - 2])), std::min(bytes, kRecordRoom));
@@ -121,8 +123,10 @@ void FrameWriter::open_block() {
   RecordHeader& end = ring_.block_at(position_).header_at(offset_of(position_));
   end.length.store(0, std::memory_order_relaxed);
   end.next_block.store(index, std::memory_order_relaxed);
+  ring_.block_at(position_).next.store(index, std::memory_order_relaxed);
   in_use_.push_back(index);
   position_ = start_of(serial, index);
+  prefetch_to_write(&ring_.block_at(position_), kReadAhead / 2);
   ring_.block_at(position_).serial.store(serial, std::memory_order_relaxed);
   std::atomic_thread_fence(std::memory_order_release);
 }
@@ -147,42 +151,7 @@ std::uint16_t FrameWriter::choose_block(std::uint64_t serial) {
 FrameReader::FrameReader(const FrameRing& ring, Place place)
     : ring_(ring), committed_(place == Place::first ? ring.positions_.first_reader : ring.positions_.second_reader) {}
 
-std::optional<TimedFrame> FrameReader::take(std::span<std::uint8_t, wire::kMaxFrameSize> buffer, TrueTime until) {
-  const std::optional<Found> found = find();
-  if (!found || found->at > until) return std::nullopt;
-  const std::size_t length = found->shared.size();
-  prefetch_after(length);
-  std::memcpy(buffer.data(), found->shared.data(), length);
-  if (!is_intact()) return start_afresh();
-  position_ += record_bytes(length);
-  return TimedFrame{Bytes(buffer).first(length), found->at};
-}
-
-// Only what has been written, or the writer would have to take the lines back.
-void FrameReader::prefetch_after(std::size_t length) const {
-  const std::size_t next = offset_of(position_) + record_bytes(length);
-  const std::size_t written = serial_of(written_) == serial_of(position_) ? offset_of(written_) : kRecordRoom;
-  const std::size_t until = std::min({written, next + record_bytes(length), kRecordRoom});
-  if (next < until) prefetch(&ring_.block_at(position_).records[next], until - next);
-}
-
-void FrameReader::forecast(Forecast& forecast, std::size_t bytes) const {
-  forecast.will_use(*this);
-  forecast.will_read(ring_.positions_.written);
-  const std::size_t offset = offset_of(position_);
-  if (bytes == 0 || index_of(position_) >= ring_.count_ || offset >= kRecordRoom) return;
-  const FrameRing::Block& block = ring_.block_at(position_);
-  forecast.will_write(committed_);
-  forecast.will_read(&block.serial);
-  forecast.will_read(&block.records[offset], std::min(bytes, kRecordRoom - offset));
-}
-
-TrueTime FrameReader::next_time() {
-  const std::optional<Found> found = find();
-  return found ? found->at : TrueTime::never();
-}
-
-std::optional<FrameReader::Found> FrameReader::find() {
+[[gnu::always_inline]] inline std::optional<FrameReader::Found> FrameReader::find() {
   if (position_ >= written_) written_ = ring_.positions_.written->load(std::memory_order_acquire);
   if (position_ == written_) return std::nullopt;
   for (;;) {
@@ -201,8 +170,53 @@ std::optional<FrameReader::Found> FrameReader::find() {
       return Found{at, {block.frame_at(offset), length}};
     if (length > 0 || offset == 0) return start_afresh();  // no block is empty, so this loop runs twice at most
     position_ = start_of(serial_of(position_) + 1, next_block);
-    if (index_of(position_) < ring_.count_) prefetch(&ring_.block_at(position_), kFirstLines);
   }
+}
+
+std::optional<TimedFrame> FrameReader::take(std::span<std::uint8_t, wire::kMaxFrameSize> buffer, TrueTime until) {
+  const std::optional<Found> found = find();
+  if (!found || found->at > until) return std::nullopt;
+  const std::size_t length = found->shared.size();
+  if (fetched_ < std::min(written_, position_ + kReadAhead / 2)) prefetch_ahead();
+  std::memcpy(buffer.data(), found->shared.data(), length);
+  if (!is_intact()) return start_afresh();
+  position_ += record_bytes(length);
+  return TimedFrame{Bytes(buffer).first(length), found->at};
+}
+
+// Only what has been written, or the writer would have to take the lines back.
+void FrameReader::prefetch_ahead() {
+  const auto fetch = [this](FrameRing::Position from, std::size_t until) {
+    if (serial_of(from) == serial_of(written_)) until = std::min(until, offset_of(written_));
+    until = std::min(until, kRecordRoom);
+    const std::size_t offset = offset_of(from);
+    if (offset >= until || index_of(from) >= ring_.count_) return;
+    const std::size_t first = offset == 0 ? 0 : offset + kAlignment;
+    prefetch(reinterpret_cast<const std::uint8_t*>(&ring_.block_at(from)) + first, until + kAlignment - first);
+    fetched_ = from - offset + until;
+  };
+  const std::size_t ahead = offset_of(position_) + kReadAhead;
+  fetch(std::max(fetched_, position_), ahead);
+  if (ahead <= kRecordRoom || serial_of(written_) <= serial_of(position_) || index_of(position_) >= ring_.count_)
+    return;
+  const auto next = start_of(serial_of(position_) + 1, ring_.block_at(position_).next.load(std::memory_order_relaxed));
+  fetch(next, kReadAhead / 2);
+}
+
+void FrameReader::forecast(Forecast& forecast, std::size_t bytes) const {
+  forecast.will_use(*this);
+  forecast.will_read(ring_.positions_.written);
+  const std::size_t offset = offset_of(position_);
+  if (bytes == 0 || index_of(position_) >= ring_.count_ || offset >= kRecordRoom) return;
+  const FrameRing::Block& block = ring_.block_at(position_);
+  forecast.will_write(committed_);
+  forecast.will_read(&block.serial);
+  forecast.will_read(&block.records[offset], std::min(bytes, kRecordRoom - offset));
+}
+
+TrueTime FrameReader::next_time() {
+  const std::optional<Found> found = find();
+  return found ? found->at : TrueTime::never();
 }
 
 bool FrameReader::is_intact() const {
@@ -212,7 +226,7 @@ bool FrameReader::is_intact() const {
 
 std::nullopt_t FrameReader::start_afresh() {
   ++overruns_;
-  position_ = written_ = ring_.positions_.written->load(std::memory_order_acquire);
+  fetched_ = position_ = written_ = ring_.positions_.written->load(std::memory_order_acquire);
   return std::nullopt;
 }
 

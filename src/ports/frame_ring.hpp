@@ -129,7 +129,7 @@ class alignas(64) FrameReader {
   };
 
   std::optional<Found> find();
-  void prefetch_after(std::size_t length) const;
+  void prefetch_ahead();
   bool is_intact() const;
   std::nullopt_t start_afresh();
 
@@ -137,6 +137,7 @@ class alignas(64) FrameReader {
   FrameRing::Position position_ = 0;
   FrameRing::Position written_ = 0;  ///< as last seen
   std::atomic<FrameRing::Position>* committed_;
+  FrameRing::Position fetched_ = 0;  ///< how far it has asked for the frames
   std::uint64_t overruns_ = 0;
 };
 

@@ -12,9 +12,9 @@ alignas(kCacheLineBytes) const std::array<std::uint8_t, 100 * kCacheLineBytes> k
 /// A line that is to be written is given as its negative.
 std::vector<std::ptrdiff_t> lines_of(const Forecast& forecast) {
   std::vector<std::ptrdiff_t> lines;
-  forecast.for_each_line([&](const void* line, bool is_written) {
-    const auto number = (static_cast<const std::uint8_t*>(line) - kMemory.data()) / std::ptrdiff_t{kCacheLineBytes};
-    lines.push_back(is_written ? -number : number);
+  forecast.for_each_span([&](const std::uint8_t* first, std::ptrdiff_t count, bool is_written) {
+    const std::ptrdiff_t from = (first - kMemory.data()) / std::ptrdiff_t{kCacheLineBytes};
+    for (std::ptrdiff_t line = from; line < from + count; ++line) lines.push_back(is_written ? -line : line);
   });
   return lines;
 }

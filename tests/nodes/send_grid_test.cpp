@@ -1,0 +1,77 @@
+#include "nodes/send_grid.hpp"
+
+#include <gtest/gtest.h>
+
+#include "nodes/two_lane_device.hpp"
+
+namespace corvane::nodes {
+namespace {
+
+struct Lane final : QuietPlatform, media::ReceiverActions {
+  bool capture(const media::Stream& stream, media::PacketNumber packet, MutableBytes /*content*/) override {
+    ++sent;
+    longest_wait = std::max(longest_wait, ShowTime{now.ns} - media::Cadence(stream.format).send_time(packet));
+    return true;
+  }
+  bool play(const media::Block& /*block*/) override { return true; }
+  void join(const media::Stream& /*stream*/) override {}
+  void leave(const media::Stream& /*stream*/) override {}
+
+  LocalTime now = kNoon;
+  int sent = 0;
+  Duration longest_wait{};
+};
+
+/// A picture of 1,200 packets a second.
+struct Camera {
+  explicit Camera(Duration latency) : engine(latency, first, first, media::Threads::two) {
+    media::Stream stream = eight_channels(9);
+    stream.format = media::VideoFormat{128, 72, 50, 1};
+    engine.set_senders({{media::Sender(stream, latency)}});
+    engine.receiver().set_clock({}, kNoon);
+  }
+
+  /// Returns how many turns the first lane took. The standby takes one just before each.
+  int run_until(LocalTime end) {
+    int turns = 0;
+    for (; first.now < end; ++turns) {
+      take_standbys_turn(first.now - 1us);
+      engine.begin_turn(first.now);
+      first.now = engine.run();
+    }
+    return turns;
+  }
+
+  void take_standbys_turn(LocalTime at) {
+    standby.begin_turn(second.now = at);
+    standby.run();
+  }
+
+  Lane first;
+  Lane second;
+  MediaEngine engine;
+  StandbyEngine& standby = engine.add_standby(second);
+};
+
+TEST(ASmallPicture, LeavesOnceEachMillisecondAndTheStandbyCoversOnlyAStall) {
+  Camera camera(10ms);
+  camera.run_until(kNoon + 100ms);
+  const int before = camera.first.sent;
+  EXPECT_EQ(camera.run_until(kNoon + 1100ms), 1000);
+  EXPECT_EQ(camera.first.sent - before, 1200);
+  EXPECT_LE(camera.first.longest_wait, 1ms);
+  EXPECT_EQ(camera.second.sent, 0);
+
+  camera.take_standbys_turn(camera.first.now + 300us);
+  EXPECT_GT(camera.second.sent, 0);
+}
+
+TEST(ASmallPicture, WaitsForNothingAtAShortLatency) {
+  Camera camera(6ms);
+  camera.run_until(kNoon + 100ms);
+  EXPECT_GE(camera.first.sent, 90);
+  EXPECT_LT(camera.first.longest_wait, 1us);
+}
+
+}  // namespace
+}  // namespace corvane::nodes
