@@ -1,6 +1,7 @@
 #include "installed/core_plan.hpp"
 
 #include <algorithm>
+#include <limits>
 #include <map>
 
 #include "installed/switch_groups.hpp"
@@ -13,14 +14,16 @@ namespace {
 
 constexpr std::size_t kFewestCoresToDivide = 8;
 constexpr std::size_t kCoresForEachOfANetworks = 8;
+constexpr std::size_t kFewestCoresToSpareOne = 16;
 
 /// For a small plant. Every core beyond that is one more to wake, and one more that the host can take away.
 constexpr double kMostCoresForEachBusyCore = 4;
 
 /// What the processes cost, in cores. See journal/installed-rehearsal.md.
 constexpr double kCoresOfAnIdleHost = 0.004;
-constexpr double kSecondsInEachLatency = 100e-6;  ///< a host's turns come more often as its latency shortens
-constexpr double kSecondsForAHostsFrame = 1.6e-6;
+constexpr double kSecondsForATurn = 22e-6;
+constexpr double kTurnsInEachLatency = 5;  ///< a host's turns come more often as its latency shortens
+constexpr double kSecondsForAHostsFrame = 1.3e-6;
 constexpr double kCoresOfAnIdleSwitch = 0.01;
 constexpr double kSecondsForASwitchsFrame = 0.4e-6;
 
@@ -35,16 +38,31 @@ bool has_lanes_or_clock(const show::Node& node) {
 }
 
 /// A controller has no deadline, and a big scene keeps it busy for longer than a device beside it could wait.
-os::Priority priority_of(show::Role role) {
+/// A sender's delay is added to every receiver's, so senders go first, and of those the ones with short turns.
+os::Priority priority_of(const show::Show& show, NodeId node, double frames) {
+  const show::Role role = show.nodes[node].role;
   if (role == show::Role::controller) return os::Priority::conductor;
-  return role == show::Role::network_switch ? os::Priority::network_switch : os::Priority::host;
+  if (role == show::Role::network_switch) return os::Priority::network_switch;
+  if (rig::Settings::only_listens(show, node)) return os::Priority::host;
+  return os::Priority{static_cast<int>(os::Priority::host) + (frames >= kFramesOfADesk ? 1 : 2)};
+}
+
+/// A sender takes a turn for each packet of its audio stream that has the shortest.
+double sending_turns_per_second(const show::Show& show, NodeId node) {
+  double most = 0;
+  for (const show::Stream& stream : show.streams) {
+    if (stream.sender != node) continue;
+    const auto* audio = std::get_if<media::AudioFormat>(&stream.media.format);
+    most = std::max(most, audio != nullptr ? 1.0 * media::kSampleRate / audio->samples_per_packet : 1000);
+  }
+  return most;
 }
 
 class Planner {
  public:
   Planner(const show::Show& show, CorePlan& plan) : show_(show), plan_(plan), frames_(frames_per_second(show)) {}
 
-  /// The launcher and the switches take the first cores, and the hosts have the rest.
+  /// The launcher, the switches and a big plant's controllers take the first cores, and the hosts have the rest.
   void divide(std::span<const SwitchGroup> groups, std::span<const os::Core> cores, std::size_t for_a_network) {
     const auto take = [&](std::size_t count) { return std::exchange(cores, cores.subspan(count)).first(count); };
     const auto launcher = take(1);
@@ -55,12 +73,19 @@ class Planner {
                            [&](const SwitchGroup& group) { return show_.nodes[group.front()].network == leg; });
       pin_switches(own, take(std::min(own.size(), for_a_network)));
     }
+    plan_.ordinary = plan_.launcher;
+    plan_.ordinary.insert(plan_.ordinary.end(), cores.begin(), cores.end());
+    // Every route waits for a controller, which must not starve where the devices leave no time over.
+    const bool has_own = show_.nodes.size() > kFewNodes && cores.size() >= kFewestCoresToSpareOne;
+    std::vector<os::Core> for_controllers{has_own ? take(1).front() : launcher.front()};
+    if (has_own) loads_[for_controllers.front()] = std::numeric_limits<double>::infinity();
+    if (!has_own) for_controllers.insert(for_controllers.end(), cores.begin(), cores.end());
     plan_.booting.assign(cores.begin(), cores.end());
     plan_.background = plan_.booting;
     for (NodeId node = 0; node < show_.nodes.size(); ++node) {
-      if (show_.nodes[node].role != show::Role::network_switch) plan_.places[node].cores = plan_.booting;
-      // Every route waits for a controller, which must not starve where the devices leave no time over.
-      if (show_.nodes[node].role == show::Role::controller) plan_.places[node].cores.push_back(launcher.front());
+      const show::Role role = show_.nodes[node].role;
+      if (role == show::Role::network_switch) continue;
+      plan_.places[node].cores = role == show::Role::controller ? for_controllers : plan_.booting;
     }
   }
 
@@ -71,21 +96,25 @@ class Planner {
     for (NodeId node = 0; node < show_.nodes.size(); ++node) {
       if (has_lanes_or_clock(show_.nodes[node])) hosts.push_back(node);
     }
-    std::ranges::stable_sort(hosts, std::greater{}, [&](NodeId node) { return frames_[node]; });
-    std::vector<std::size_t> tenants(cores.size());
+    std::vector<double> loads(show_.nodes.size());
+    for (const NodeId node : hosts) loads[node] = load_of_host(node);
+    std::ranges::stable_sort(hosts, std::greater{}, [&](NodeId node) { return loads[node]; });
     for (const NodeId node : hosts) {
-      const double turns = kSecondsInEachLatency / seconds(show::latency_of(show_, show_.nodes[node]));
-      const std::size_t own = take_lightest(cores, kCoresOfAnIdleHost + turns + kSecondsForAHostsFrame * frames_[node]);
-      // One core's standbys are spread over the others that have no switch.
-      const std::vector<os::Core>& others = plan_.booting;
-      std::size_t other = (own + tenants[own]++) % others.size();
-      if (others[other] == cores[own]) other = (own + tenants[own]++) % others.size();
-      plan_.places[node].cores = {cores[own]};
-      plan_.places[node].standby = {others[other]};
+      CorePlan::Place& place = plan_.places[node];
+      place.cores = {cores[take_lightest(cores, loads[node])]};
+      // A standby seldom wakes, and then the kernel finds it an idle core.
+      place.standby = plan_.booting;
+      std::erase(place.standby, place.cores.front());
     }
   }
 
  private:
+  double load_of_host(NodeId node) const {
+    const double reading = kTurnsInEachLatency / seconds(show::latency_of(show_, show_.nodes[node]));
+    return kCoresOfAnIdleHost + kSecondsForATurn * std::max(reading, sending_turns_per_second(show_, node)) +
+           kSecondsForAHostsFrame * frames_[node];
+  }
+
   void pin_switches(std::vector<SwitchGroup> groups, std::span<const os::Core> cores) {
     const auto load_of = [&](const SwitchGroup& group) {
       double sum = 0;
@@ -120,12 +149,13 @@ CorePlan::Place CorePlan::place_to_boot(const show::Show& show, NodeId node) con
   const bool is_switch = role == show::Role::network_switch;
   if (place.priority == os::Priority::ordinary) return {is_switch ? place.cores : booting};
   if (is_switch) return {background, kBootsFirst};
+  if (role == show::Role::controller) return {place.cores, kBootsFirst};
   return {booting, role == show::Role::device ? kLowestRealTime : kBootsFirst};
 }
 
 CorePlan share_all_cores(const show::Show& show, std::span<const os::Core> cores) {
   const std::vector<os::Core> all(cores.begin(), cores.end());
-  return {std::vector(show.nodes.size(), CorePlan::Place{all}), all, all, all, all};
+  return {std::vector(show.nodes.size(), CorePlan::Place{all}), all, all, all, all, all};
 }
 
 CorePlan plan_cores(const show::Show& show, std::span<const SwitchGroup> groups, std::span<const os::Core> cores,
@@ -143,10 +173,12 @@ CorePlan plan_cores(const show::Show& show, std::span<const SwitchGroup> groups,
   Planner planner(show, plan);
   if (is_divided) planner.divide(groups, cores, cores.size() / kCoresForEachOfANetworks);
   if (!is_real_time) return plan;
+  const std::vector<double> frames = frames_per_second(show);
   for (NodeId node = 0; node < show.nodes.size(); ++node)
-    plan.places[node].priority = priority_of(show.nodes[node].role);
+    plan.places[node].priority = priority_of(show, node, frames[node]);
   if (!is_divided) return plan;
-  // Neither ordinary threads nor hosts can hold up a switch, so they may have what it leaves of its core.
+  plan.spare = plan.launcher.front();
+  // Switches have little to do while hosts boot, and no lane can hold one up.
   plan.background.assign(cores.begin() + std::ssize(plan.launcher), cores.end());
   planner.pin_hosts(is_big ? plan.background : plan.booting);
   return plan;

@@ -15,6 +15,9 @@ inline constexpr std::size_t kFewNodes = 100;
 
 inline constexpr os::Priority kLowestRealTime{1};
 
+/// Of a device's control thread. As under a rack's service, it is below the lanes.
+inline constexpr os::Priority kControlPriority{static_cast<int>(os::Priority::host) - 1};
+
 /// The switches that one process runs: parts of one network's tree. The process is named after the first.
 using SwitchGroup = std::vector<NodeId>;
 
@@ -30,10 +33,12 @@ struct CorePlan {
   Place place_to_boot(const show::Show& show, NodeId node) const;
 
   std::vector<Place> places;         ///< by NodeId, for the threads that have deadlines
-  std::vector<os::Core> booting;     ///< for hosts
-  std::vector<os::Core> background;  ///< for the rest of a host's boot, and its threads that have no deadline
+  std::vector<os::Core> booting;     ///< for hosts, and later for all of a node's threads that `places` does not pin
+  std::vector<os::Core> background;  ///< for the rest of a host's boot
+  std::vector<os::Core> ordinary;    ///< all but the switches', where a thread in the kernel would hold a switch up
   std::vector<os::Core> launcher;    ///< no device runs there, if the machine has cores to spare
   std::vector<os::Core> all;         ///< that the plant uses
+  std::optional<os::Core> spare{};   ///< for a switch whose own core stalls
 };
 
 /// Every process is an ordinary one, and may run anywhere.

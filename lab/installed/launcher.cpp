@@ -4,6 +4,7 @@
 
 #include "installed/collector.hpp"
 #include "installed/profiler.hpp"
+#include "installed/switch_mover.hpp"
 #include "rig/plant_requests.hpp"
 #include "rig/stall_watch.hpp"
 #include "rig/usage.hpp"
@@ -73,6 +74,7 @@ class Launcher {
   };
 
   void conduct() {
+    const SwitchMover mover(plant_);
     const TrueTime end = TrueTime{} + parts_.scenario.duration;
     for (TrueTime now = clock_.now(); now < end && show_progress(now); now = clock_.now()) {
       for (const auto& [node, status] : board_.take_clock_news()) {

@@ -57,7 +57,9 @@ Result<> NativePlant::prepare(std::optional<RunClock> clock) {
     header.node = id;
     header.network = is_host(show.nodes[id].role) ? connection_of(id).network : -1;
     const CorePlan::Place& place = parts_.cores.places[id];
-    header.background = CoreSet(show.nodes[id].role == Role::controller ? parts_.cores.all : parts_.cores.background);
+    const bool is_controller = show.nodes[id].role == Role::controller;
+    header.background = CoreSet(is_controller ? parts_.cores.ordinary : parts_.cores.background);
+    header.unpinned = CoreSet(is_controller ? parts_.cores.ordinary : parts_.cores.booting);
     header.cores = CoreSet(place.cores);
     header.standby = CoreSet(place.standby);
     header.priority = place.priority;
@@ -188,6 +190,7 @@ void NativePlant::power_on(NodeId id, const physics::PowerUp& power_up) {
   node.child.reset();
   node.has_power = true;
   ProbeChannel::Header& header = node.channel.header();
+  header.switch_turned = TrueTime{};
   header.power_up = power_up;
   header.power_up.at = clock_.to_machine(power_up.at);
   header.store = {power_up.disk, physics::draws(parts_.options.seed, Draw::disk, id, power_up.life)};
@@ -292,6 +295,7 @@ Result<> NativePlant::start(NodeId id, const std::vector<std::string>& words, st
 void NativePlant::power_off(NodeId id) {
   Node& node = nodes_[id];
   count_switch_time(id);
+  node.channel.header().process = 0;
   if (const auto how = node.child ? node.child->reap() : std::nullopt) {
     report(id, fail("its process ended by itself ({})", *how));  // A crash must not pass for this kill.
   }
@@ -328,6 +332,7 @@ void NativePlant::settle(TrueTime /*since*/) {
     const NodeId id = ids_[watched_++ % ids_.size()];
     Node& node = nodes_[id];
     const std::optional<std::string> how = node.child ? node.child->reap() : std::nullopt;
+    if (how) node.channel.header().process = 0;
     if (how && node.has_power) report(id, fail("its process ended by itself ({}); see its file in logs/", *how));
   }
 }

@@ -13,6 +13,7 @@
 #include "os/shared_memory.hpp"
 #include "physics/orders.hpp"
 #include "rig/ring.hpp"
+#include "rig/threads.hpp"
 #include "scenario/inventory.hpp"
 
 namespace corvane::installed {
@@ -55,13 +56,17 @@ class CoreSet {
 
   bool empty() const { return bits_.none(); }
 
-  /// Keeps the calling thread to these cores.
-  void enter() const {
+  /// Keeps a thread to these cores: the calling one, unless another is named.
+  void enter(int thread = 0) const {
     std::vector<os::Core> cores;
     for (os::Core core = 0; core < CPU_SETSIZE; ++core) {
       if (bits_[static_cast<std::size_t>(core)]) cores.push_back(core);
     }
-    os::keep_to(cores);
+    os::keep_to(cores, thread);
+  }
+
+  void enter_with_all_threads() const {
+    for (const int thread : rig::threads_of(getpid())) enter(thread);
   }
 
  private:
@@ -77,7 +82,8 @@ class ProbeChannel {
     int run = -1;      ///< the descriptor of shared memory with the SharedRun
     int network = -1;  ///< and of the node's network namespace, if it has one
     bool wants_samples = false;
-    CoreSet background;  ///< for these four, see CorePlan
+    CoreSet background;  ///< for these five, see CorePlan
+    CoreSet unpinned;
     CoreSet cores;
     CoreSet standby;
     os::Priority priority{};
@@ -91,6 +97,7 @@ class ProbeChannel {
     std::atomic<TrueTime> turned;  ///< control's latest turn
     std::atomic<bool> real_time;
 
+    std::atomic<TrueTime> switch_turned;    ///< the latest turn of the process of switches that has this channel first
     std::atomic<std::uint64_t> went_round;  ///< a switch's queues, in all its lives. See fabric::Transmitter
   };
 

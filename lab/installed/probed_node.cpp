@@ -49,18 +49,18 @@ class ChannelProbe final : public native::Probe {
     return door_.emplace(hardware_.show, inventory_, desk, records, native::machine_now);
   }
 
-  // As under a rack's service, control is one step below the lanes.
   void place_thread(std::size_t thread) override {
     if (thread == 0) is_placed_ = true;
     if (header_.priority == os::Priority::ordinary) return;
     const bool gives_way = thread == 0 && hardware_.show.nodes[hardware_.node].role == show::Role::device;
-    header_.real_time = os::set_priority(os::Priority{static_cast<int>(header_.priority) - (gives_way ? 1 : 0)});
+    header_.real_time = os::set_priority(gives_way ? kControlPriority : header_.priority);
     if (!header_.standby.empty() || thread == 0) (thread == 2 ? header_.standby : header_.cores).enter();
   }
 
   void before_turn(platform::Panel& panel) override {
     const TrueTime now = native::machine_now();
     header_.turned.store(now, std::memory_order_relaxed);
+    if (!std::exchange(has_booted_, true)) header_.unpinned.enter_with_all_threads();
     // The first turn is taken by the thread that will be the first lane.
     if (timers_[0] && is_placed_) timers_[0]->begin_turn(timers_[0]->last_began() + kLongestSleepOfControl, now);
     orders_.read([&](Bytes message) {
@@ -87,6 +87,7 @@ class ChannelProbe final : public native::Probe {
   rig::Ring names_;
   std::vector<rig::RecordWriter> records_;
   std::vector<std::optional<TurnTimer>> timers_;
+  bool has_booted_ = false;
   bool is_placed_ = false;  ///< control is
   std::optional<worlds::RecordingApi> door_;
   std::shared_ptr<const control::StoredShow> named_;  ///< the show whose names the launcher was last told

@@ -235,9 +235,13 @@ Result<> SwitchProbes::run(std::vector<switching::SwitchPlan> plans, switching::
     // It has booted below the nodes that are playing.
     if (!std::exchange(has_place, true) && header.priority != os::Priority::ordinary) {
       header.real_time = os::set_priority(header.priority);
+      header.unpinned.enter_with_all_threads();
       header.cores.enter();
+      os::sleep_lightly();
     }
-    if (timer) timer->begin_turn(timer->last_began() + options.tick);
+    const TrueTime now = native::machine_now();
+    header.switch_turned.store(now, std::memory_order_relaxed);
+    if (timer) timer->begin_turn(timer->last_began() + options.tick, now);
     return header.run_is_over || stop();
   });
 }

@@ -74,6 +74,9 @@ NodeRuntime::NodeRuntime(assembly::Boot boot, const Parts& parts)
   platform_.serial = box_serial(control::holder_of(boot.name), network_.cards(),
                                 options_.disk ? std::optional(options_.disk->string() + ".box") : std::nullopt);
   platform_.build = os::build_name();
+  const auto wake = [&event = network_.control_wake()] { event.raise(); };
+  storage_.disk->wake_with(wake);
+  if (storage_.link_disk) storage_.link_disk->wake_with(wake);
   if (!lanes_.empty()) platform_.media_thread = lanes_.front().get();
   converters_.attach(files_, options_.program, options_.recorder);
   clock_.set_reference(parts.reference);

@@ -192,6 +192,7 @@ std::optional<platform::DiskEvent> FileDisk::poll(LocalTime now) {
 
 // A disk that is slow must not cost 2,000 turns a second as well.
 LocalTime FileDisk::next_poll(LocalTime now) const {
+  if (wake_ && turn_ == Turn::writing) return LocalTime::never();
   return turn_ == Turn::idle ? retry_at_ : now + std::clamp<Duration>((now - commit_began_) / 4, 500us, 25ms);
 }
 
@@ -210,6 +211,7 @@ void FileDisk::serve() {
     }
     turn_ = Turn::answered;
     turn_.notify_all();
+    if (wake_) wake_();
   }
 }
 

@@ -23,6 +23,7 @@ class FileDisk final : public platform::Disk {
   ~FileDisk() override;
 
   void commit(Transaction transaction, LocalTime now) override;
+  void wake_with(const std::function<void()>& wake) override { wake_ = wake; }
   std::optional<platform::DiskEvent> poll(LocalTime now) override;
   LocalTime next_poll(LocalTime now) const override;
 
@@ -51,6 +52,7 @@ class FileDisk final : public platform::Disk {
   std::optional<platform::DiskEvent> answer_;  ///< empty after another try at opening has failed
   LocalTime commit_began_;
   LocalTime retry_at_ = LocalTime::never();  ///< only the node's thread uses this
+  std::function<void()> wake_;
   std::atomic<Turn> turn_ = Turn::answered;
   std::optional<pthread_t> thread_;
 };

@@ -1,6 +1,7 @@
 // A transactional key-value store that never makes its caller wait: a device's disk, or the controllers' store.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <variant>
@@ -50,6 +51,10 @@ class Disk {
 
   /// A leader that hears no device should make way for a controller that may. Only a shared store can.
   virtual void set_deaf(bool /*deaf*/) {}
+
+  /// A disk that has a thread of its own calls `wake` there whenever it has something to tell. Set it before any
+  /// commit.
+  virtual void wake_with(const std::function<void()>& /*wake*/) {}
 
   /// Cheap when there is nothing to tell.
   virtual std::optional<DiskEvent> poll(LocalTime now) = 0;

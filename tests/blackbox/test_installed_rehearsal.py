@@ -3,8 +3,10 @@
 import collections
 import json
 import os
+import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import numpy as np
@@ -289,3 +291,21 @@ def test_a_profile_names_the_thread_that_was_late(tmp_path):
     ran = dict(zip(profile["kinds"], np.sum([slot[3:] for core in profile["cores"] for slot in core["us"]], axis=0)))
     assert min(ran[kind] for kind in ("switch", "sender", "receiver", "control", "writer")) > 0
     assert "sender late" in said and "real-time %" in said
+
+
+def test_a_switch_that_falls_still_is_moved_to_the_spare_core_and_then_home(tmp_path):
+    with running("up", as_file(SHOW, tmp_path / "show.toml"), under=WITH_DEFAULTS, rig=("--installed", "--latency-ms", "40")) as plant:
+        wait_until_it_plays(plant, "array")
+        if len(os.sched_getaffinity(0)) < 8 or os.sched_getscheduler(plant.node("core-red")["process"]) == os.SCHED_OTHER:
+            pytest.skip("cores are divided only where there are 8, and real-time priority")
+        process, spare = plant.node("core-red")["process"], os.sched_getaffinity(plant.launcher.pid)
+
+        def is_moved_in_a_stall():
+            os.kill(process, signal.SIGSTOP)
+            time.sleep(0.02)
+            cores = os.sched_getaffinity(process)
+            os.kill(process, signal.SIGCONT)
+            return cores == spare
+
+        CONTENT.wait_for(is_moved_in_a_stall, PATIENCE_S)
+        CONTENT.wait_for(lambda: len(cores := os.sched_getaffinity(process)) == 1 and cores != spare, PATIENCE_S)

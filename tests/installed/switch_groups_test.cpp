@@ -20,6 +20,9 @@ class Stenholt : public testing::Test {
   bool is_alone(const std::vector<SwitchGroup>& groups, const std::string& name) const {
     return std::ranges::count(groups, SwitchGroup{show::find_node(show_, name).value()}) == 1;
   }
+  const CorePlan::Place& place_of(const CorePlan& plan, const std::string& name) const {
+    return plan.places[show::find_node(show_, name).value()];
+  }
   static std::vector<os::Core> cores(std::size_t count) {
     std::vector<os::Core> all(count);
     std::iota(all.begin(), all.end(), 0);
@@ -82,9 +85,35 @@ TEST_F(Stenholt, EachDevicesLanesHaveTwoDifferentCores) {
   for (NodeId node = 0; node < show_.nodes.size(); ++node) {
     if (show_.nodes[node].role != show::Role::device) continue;
     ASSERT_EQ(plan.places[node].cores.size(), 1);
-    ASSERT_EQ(plan.places[node].standby.size(), 1);
-    EXPECT_NE(plan.places[node].cores, plan.places[node].standby);
+    ASSERT_FALSE(plan.places[node].standby.empty());
+    EXPECT_EQ(std::ranges::count(plan.places[node].standby, plan.places[node].cores.front()), 0);
   }
+}
+
+TEST_F(Stenholt, NoOrdinaryThreadAndNoStandbySharesASwitchsCoreAndNoLaneTheControllers) {
+  const CorePlan plan = plan_cores(show_, groups_for("bad-night.toml"), cores(32), true);
+  for (const NodeId node : all_switches(show_)) {
+    for (const auto* others : {&plan.ordinary, &plan.booting, &place_of(plan, "main-foh-a").standby})
+      EXPECT_EQ(std::ranges::count(*others, plan.places[node].cores.front()), 0);
+  }
+  ASSERT_EQ(place_of(plan, "controller").cores.size(), 1);
+  EXPECT_EQ(std::ranges::count(plan.places, place_of(plan, "controller").cores, &CorePlan::Place::cores), 1);
+}
+
+TEST_F(Stenholt, SendersGoBeforeDesksAndDesksBeforeListeners) {
+  const CorePlan plan = plan_cores(show_, groups_for("quiet.toml"), cores(32), true);
+  EXPECT_GT(place_of(plan, "core-red").priority, place_of(plan, "main-box-08").priority);
+  EXPECT_GT(place_of(plan, "main-box-08").priority, place_of(plan, "main-foh-b").priority);
+  EXPECT_GT(place_of(plan, "main-foh-b").priority, place_of(plan, "main-left-amp-01").priority);
+  EXPECT_GT(place_of(plan, "main-left-amp-01").priority, kControlPriority);
+}
+
+TEST_F(Stenholt, ADeskThatSendsTheShortestPacketsHasFewerNeighboursThanItsTwin) {
+  const CorePlan plan = plan_cores(show_, groups_for("quiet.toml"), cores(32), true);
+  const auto tenants = [&](const char* desk) {
+    return std::ranges::count(plan.places, place_of(plan, desk).cores, &CorePlan::Place::cores);
+  };
+  EXPECT_LT(tenants("main-foh-a") + 2, tenants("main-foh-b"));
 }
 
 TEST_F(Stenholt, GetsNoRealTimePriorityOnAMachineThatItWouldLockUp) {
