@@ -31,5 +31,8 @@ target_link_libraries(jack_meter PRIVATE PkgConfig::jack)
 
 add_executable(bare_pair bare_pair.cpp)
 
+add_executable(card_cost card_cost.cpp)
+target_link_libraries(card_cost PRIVATE corvane_native)
+
 add_executable(trunk_cost trunk_cost.cpp)
 target_link_libraries(trunk_cost PRIVATE corvane_trunk)

@@ -46,6 +46,10 @@ struct Block {
   /// every one claims and records nothing, and is then given each route's own block.
   const RouteGroup* group = nullptr;
 
+  /// Such a converter sets this if it would refuse each of those too, and claim and record nothing. It is then spared
+  /// them, so that a lane which has fallen behind is no slower for that.
+  bool* is_late_for_all = nullptr;
+
   ShowTime fire_time() const { return time_of(fire) + displacement.lag; }
 
   /// Leaves only the samples of a whole packet that are stamped within `span`. There must be some.

@@ -69,7 +69,7 @@ class Cadence {
   std::int64_t packets_in(Duration span) const;
 
   /// By how much those frames last longer than `span`.
-  Duration excess_over(Duration span) const { return length_of(packets_in(span)) - span; }
+  Duration excess_over(Duration span) const { return span == 0ns ? span : length_of(packets_in(span)) - span; }
 
   /// The packet at `place` that lies nearest to `near`, both in the sender's count. Nothing if no packet of this stream
   /// has that place.

@@ -43,6 +43,13 @@ class Claims {
     return change(packet, Fate::open, fate);
   }
 
+  /// Claims as missed the open packets from `first` until `end` or the end of their word, unless one of them has been
+  /// played. Returns the end of those that are now known to be missed.
+  PacketNumber miss_run(PacketNumber first, PacketNumber end) {
+    end = std::min(end, (first / kPacketsInWord + 1) * kPacketsInWord);
+    return (!group_ || group_->claims.miss_all(first, end)) && miss_all(first, end) ? end : first;
+  }
+
   /// A packet that was played did not sound after all. False if it had not been played.
   bool take_back(PacketNumber packet) {
     return change(packet, is_played_by_group(packet) ? Fate::open : Fate::played, Fate::missed);
@@ -81,20 +88,38 @@ class Claims {
   static int shift_of(PacketNumber packet) { return static_cast<int>(packet & (kPacketsInWord - 1)) * 2; }
   Shared<std::uint64_t>& word_of(PacketNumber packet) const { return words_[number_of(packet) & (words_.size() - 1)]; }
 
+  static bool has_forgotten(std::uint64_t word, PacketNumber packet) {
+    return word != 0 && static_cast<std::int32_t>(static_cast<std::uint32_t>(word >> 32) - number_of(packet)) > 0;
+  }
+
+  /// The word as it is for `packet`, which it has not forgotten.
+  static std::uint64_t renewed(std::uint64_t word, PacketNumber packet) {
+    return word >> 32 == number_of(packet) ? word : std::uint64_t{number_of(packet)} << 32;
+  }
+
   static Fate fate_in(std::uint64_t word, PacketNumber packet) {
-    const auto ahead = static_cast<std::int32_t>(static_cast<std::uint32_t>(word >> 32) - number_of(packet));
-    if (word == 0 || ahead < 0) return Fate::open;
-    return ahead > 0 ? Fate::missed : static_cast<Fate>(word >> shift_of(packet) & 3);
+    return has_forgotten(word, packet) ? Fate::missed
+                                       : static_cast<Fate>(renewed(word, packet) >> shift_of(packet) & 3);
   }
 
   bool change(PacketNumber packet, Fate from, Fate to) {
     Shared<std::uint64_t>& word = word_of(packet);
     for (std::uint64_t seen = word.get(); fate_in(seen, packet) == from;) {
-      const std::uint64_t others = seen >> 32 == number_of(packet) ? seen & ~(std::uint64_t{3} << shift_of(packet))
-                                                                   : std::uint64_t{number_of(packet)} << 32;
+      const std::uint64_t others = renewed(seen, packet) & ~(std::uint64_t{3} << shift_of(packet));
       if (word.replace(seen, others | static_cast<std::uint64_t>(to) << shift_of(packet))) return true;
     }
     return false;
+  }
+
+  bool miss_all(PacketNumber first, PacketNumber end) {
+    const std::uint64_t ones = (0x5555'5555U & ((std::uint64_t{1} << 2 * (end - first)) - 1)) << shift_of(first);
+    Shared<std::uint64_t>& word = word_of(first);
+    for (std::uint64_t seen = word.get(); !has_forgotten(seen, first);) {
+      if ((renewed(seen, first) & ones * static_cast<std::uint64_t>(Fate::played)) != 0) return false;
+      const std::uint64_t wanted = renewed(seen, first) | ones * static_cast<std::uint64_t>(Fate::missed);
+      if (wanted == seen || word.replace(seen, wanted)) break;
+    }
+    return true;
   }
 
   mutable std::vector<Shared<std::uint64_t>> words_;

@@ -137,12 +137,19 @@ void MergedStream::restart(const Copy& copy, const Copy& kept, ShowTime now) {
 /// True if it will sound on any route.
 inline bool MergedStream::play(const Copy& copy, ShowTime now) {
   const GroupSchedule::Entry* entry = groups_.find(copy.packet, playouts_);
-  const bool has_group_played = entry != nullptr && entry->first->play_for(*entry->group, copy, alignment_.is_astray());
-  if (has_group_played) groups_.note_played(copy.packet);
-  bool sounds = has_group_played;
+  using enum Playout::Grouped;
+  const auto grouped =
+      entry != nullptr ? entry->first->play_for(*entry->group, copy, alignment_.is_astray()) : left_to_routes;
+  if (grouped == played) groups_.note_played(copy.packet);
+  bool sounds = grouped == played;
   for (Playout& playout : playouts_) {
-    if (has_group_played && playout.whole().is_grouped) break;
-    sounds |= playout.play(copy, alignment_.is_astray(), now);
+    if (grouped == left_to_routes || !playout.whole().is_grouped) {
+      sounds |= playout.play(copy, alignment_.is_astray(), now);
+    } else if (grouped == late) {
+      playout.note_late(copy.packet);
+    } else {
+      break;
+    }
   }
   return sounds;
 }

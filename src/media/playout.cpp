@@ -154,11 +154,20 @@ bool Playout::play(const Copy& copy, bool is_astray, ShowTime now) {
   return outcome == HandOver::played;
 }
 
-bool Playout::play_for(const RouteGroup& group, const Copy& copy, bool is_astray) {
+Playout::Grouped Playout::play_for(const RouteGroup& group, const Copy& copy, bool is_astray) {
   const auto fate = [&] { return group.claims ? group.claims->of(copy.packet) : Claims::Fate::open; };
-  if (fate() == Claims::Fate::open && hand_over(copy, is_astray, Precedence::only, &group) == HandOver::played)
-    return true;
-  return fate() == Claims::Fate::played;
+  bool is_late = false;
+  if (fate() == Claims::Fate::open &&
+      hand_over(copy, is_astray, Precedence::only, &group, &is_late) == HandOver::played)
+    return Grouped::played;
+  if (fate() == Claims::Fate::played) return Grouped::played;
+  return is_late ? Grouped::late : Grouped::left_to_routes;
+}
+
+void Playout::note_late(PacketNumber packet) {
+  if (packet < unsettled_ || packet >= end_) return;
+  newest_ = std::max(newest_, packet);
+  misses_.note(packet, packet + 1, HandOver::too_late);
 }
 
 PacketNumber Playout::first_whole_packet() const {
@@ -239,7 +248,8 @@ SampleTime Playout::first_owed(const Copy& copy, ShowTime now) const {
   return cadence_.is_video() ? std::min(copy.stamp, sample_at(now)) : copy.stamp;
 }
 
-inline HandOver Playout::hand_over(const Copy& copy, bool is_astray, Precedence precedence, const RouteGroup* group) {
+inline HandOver Playout::hand_over(const Copy& copy, bool is_astray, Precedence precedence, const RouteGroup* group,
+                                   bool* is_late_for_all) {
   if (copy.packet < noticed_until_) [[unlikely]]
     return HandOver::too_late;
   if (copy.stamp < whole_->in_table_from.get()) [[unlikely]]
@@ -258,6 +268,7 @@ inline HandOver Playout::hand_over(const Copy& copy, bool is_astray, Precedence 
   block.meter = &whole_->meter;
   block.claims = group != nullptr ? group->claims.get() : claims_;
   block.group = group;
+  block.is_late_for_all = is_late_for_all;
   block.precedence = precedence;
   newest_ = std::max(newest_, copy.packet);
   return actions_->play(block);
@@ -337,6 +348,10 @@ void Playout::for_each_gap(const Merge::Run& run, const Visit& visit) {
       if (whole_->pair != nullptr) claim_covered_before(end);
       const PacketNumber counted_once = whole_->pair != nullptr ? recounted_until_ : 0;
       for (PacketNumber packet = std::max({first, counted_once, claims_->oldest_beside(end)}); packet < end; ++packet) {
+        if (const PacketNumber missed_until = claims_->miss_run(packet, end); missed_until > packet) {
+          packet = missed_until - 1;
+          continue;
+        }
         if (claims_->claim(packet, Claims::Fate::missed) || claims_->of(packet) != Claims::Fate::played) continue;
         visit_until(packet);
         first = packet + 1;

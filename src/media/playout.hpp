@@ -89,8 +89,13 @@ class Playout : public PlayoutHook<MergedStream>, public PlayoutHook<class Patch
   /// Takes the first copy of a packet to come in time. True if it will sound. Its block is marked if `is_astray`.
   bool play(const Copy& copy, bool is_astray, ShowTime now);
 
-  /// The same for all of a `group`, whose first route this is. False if each of them is to be given the copy instead.
-  bool play_for(const RouteGroup& group, const Copy& copy, bool is_astray);
+  enum class Grouped : std::uint8_t { played, late, left_to_routes };
+
+  /// The same for all of a `group`, whose first route this is.
+  Grouped play_for(const RouteGroup& group, const Copy& copy, bool is_astray);
+
+  /// In place of play(), for a packet that was late for all of its group.
+  void note_late(PacketNumber packet);
 
   /// From which it plays each packet uncut on all the route's outputs, as far as is known. RouteGroup::kNever if none.
   PacketNumber first_whole_packet() const;
@@ -144,7 +149,8 @@ class Playout : public PlayoutHook<MergedStream>, public PlayoutHook<class Patch
   bool has_waited(const Copy& copy, ShowTime now) const;
   SampleTime first_owed(const Copy& copy, ShowTime now) const;
   PacketNumber newest() const;
-  HandOver hand_over(const Copy& copy, bool is_astray, Precedence precedence, const RouteGroup* group = nullptr);
+  HandOver hand_over(const Copy& copy, bool is_astray, Precedence precedence, const RouteGroup* group = nullptr,
+                     bool* is_late_for_all = nullptr);
   HandOver hand_over_unless_claimed(const Copy& copy, bool is_astray, Precedence precedence);
   std::size_t part() const;
   void tell_standby() const;

@@ -18,6 +18,36 @@ constexpr hn::CappedTag<std::uint32_t, kMostLanes> kWords;
 constexpr hn::CappedTag<std::int32_t, kMostLanes> kIntegers;
 constexpr float kFullScale = 1 << 23;
 
+// Where each output's taps begin one sample after the last one's, the samples that a vector needs for one row are those
+// that the vector before it needs a vector's length of rows later. Such loads are not aligned, and bound the speed.
+HWY_INLINE void filter_evenly(const float* window, const Filter& filter, std::size_t first, float* out) {
+  const std::size_t lanes = hn::Lanes(kFloats);
+  auto sum0 = hn::Zero(kFloats);
+  auto sum1 = sum0;
+  auto sum2 = sum0;
+  auto sum3 = sum0;
+  for (std::size_t shift = 0; shift < std::min(lanes, filter.rows); ++shift) {
+    auto in0 = hn::LoadU(kFloats, window + shift);
+    auto in1 = hn::LoadU(kFloats, window + shift + lanes);
+    auto in2 = hn::LoadU(kFloats, window + shift + 2 * lanes);
+    for (std::size_t row = shift; row < filter.rows; row += lanes) {
+      const auto in3 = hn::LoadU(kFloats, window + row + 3 * lanes);
+      const float* const by = &filter.coefficients[row].by_output[first];
+      sum0 = hn::MulAdd(in0, hn::Load(kFloats, by), sum0);
+      sum1 = hn::MulAdd(in1, hn::Load(kFloats, by + lanes), sum1);
+      sum2 = hn::MulAdd(in2, hn::Load(kFloats, by + 2 * lanes), sum2);
+      sum3 = hn::MulAdd(in3, hn::Load(kFloats, by + 3 * lanes), sum3);
+      in0 = in1;
+      in1 = in2;
+      in2 = in3;
+    }
+  }
+  hn::StoreU(sum0, kFloats, out + first);
+  hn::StoreU(sum1, kFloats, out + first + lanes);
+  hn::StoreU(sum2, kFloats, out + first + 2 * lanes);
+  hn::StoreU(sum3, kFloats, out + first + 3 * lanes);
+}
+
 // Each lane is an output, so no sum runs across a vector. Four vectors at a time hide the latency of the additions.
 void filter_vectors(const float* window, const Filter& filter, float* out) {
   const std::size_t lanes = hn::Lanes(kFloats);
@@ -29,6 +59,10 @@ void filter_vectors(const float* window, const Filter& filter, float* out) {
     const float* const in1 = start(first + lanes);
     const float* const in2 = start(first + 2 * lanes);
     const float* const in3 = start(first + 3 * lanes);
+    if (in1 == in0 + lanes && in2 == in1 + lanes && in3 == in2 + lanes) {
+      filter_evenly(in0, filter, first, out);
+      continue;
+    }
     auto sum0 = hn::Zero(kFloats);
     auto sum1 = sum0;
     auto sum2 = sum0;

@@ -99,20 +99,25 @@ bool StandbyPlayer::play(Subscription& subscription, Packet packet) {
   return packet.has_played;
 }
 
-/// True if either lane has played the packet on all of the stream's grouped routes.
+/// True if either lane has played the packet on all of the stream's grouped routes, or if it is too late for them all.
 bool StandbyPlayer::play_group(Subscription& subscription, const StandbyPlan::Groups& groups, Packet& packet) {
   const Cadence& cadence = subscription.packetiser.cadence();
   const bool is_before_patch = cadence.stamp(packet.number + 1) <= groups.patch->stamp.get();
   const RouteGroup* group = (is_before_patch ? groups.previous : groups.current).get();
   if (group == nullptr) return false;
-  if (group->claims->of(packet.number) == Claims::Fate::open && packet.number >= group->from.get() &&
-      is_in_time(cadence, group->latency, packet) && is_genuine(subscription, packet)) {
-    Block block = block_of(cadence, group->first, group->latency, packet);
-    block.claims = group->claims.get();
-    block.group = group;
-    packet.has_played |= outputs_.play(block) == HandOver::played;
+  bool is_late = false;
+  if (const Claims::Fate fate = group->claims->of(packet.number);
+      fate != Claims::Fate::played && packet.number >= group->from.get()) {
+    is_late = !is_in_time(cadence, group->latency, packet);
+    if (fate == Claims::Fate::open && !is_late && is_genuine(subscription, packet)) {
+      Block block = block_of(cadence, group->first, group->latency, packet);
+      block.claims = group->claims.get();
+      block.group = group;
+      block.is_late_for_all = &is_late;
+      packet.has_played |= outputs_.play(block) == HandOver::played;
+    }
   }
-  return group->claims->of(packet.number) == Claims::Fate::played;
+  return is_late || group->claims->of(packet.number) == Claims::Fate::played;
 }
 
 void StandbyPlayer::play_route(Subscription& subscription, const StandbyPlan::Entry& entry, Packet& packet) {

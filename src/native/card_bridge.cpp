@@ -23,10 +23,11 @@ constexpr int kInputRingBits = 17;
 constexpr int kOutputRingBits = 19;
 
 /// The card's thread fetches a ring's samples while it works on the channels before.
-constexpr std::size_t kChannelsAhead = 2;
+constexpr std::size_t kChannelsAhead = 4;
 
-/// And a lane so many samples ahead of the packet that it captures.
-constexpr std::int64_t kSamplesAhead = 16;
+void prefetch(const float* samples, std::size_t count) {
+  for (std::size_t at = 0; at < count; at += 16) __builtin_prefetch(samples + at);
+}
 
 }  // namespace
 
@@ -94,25 +95,28 @@ bool CardBridge::is_undelivered(std::span<const std::size_t> channels, media::Sa
 bool CardBridge::is_overdue(TrueTime now) const { return now >= next_period_.load() + period_time() + kMostLag; }
 
 bool CardBridge::capture_whole(std::span<const std::size_t> channels, media::SampleTime first, MutableBytes content) {
+  using Six = SoundRing::Six;
   const std::size_t stride = channels.size() * media::kSampleBytes;
   const std::size_t frames = content.size() / stride;
   const media::SampleSpan span{first, first + static_cast<std::int64_t>(frames)};
-  std::uint8_t* bytes = content.data();
-  for (const std::size_t channel : channels) {
-    SoundRing& ring = inputs_.ring(channel);
-    if (has_reached(channel, {first, span.until + kSamplesAhead})) {
-      ring.prefetch(span.until + (kSamplesAhead - 1));
-    } else if (!has_reached(channel, span)) {
-      return false;
+  const auto has_all = [&](std::size_t channel) { return has_reached(channel, span); };
+  if (frames < Six::kFrames || !std::ranges::all_of(channels, has_all)) return false;
+  bool is_whole = true;
+  for (std::size_t next = 0; next < frames; next += Six::kFrames) {
+    const std::size_t done = std::min(next, frames - Six::kFrames);
+    const Six six = inputs_.ring(channels.front()).six_from(first + static_cast<std::int64_t>(done));
+    std::uint8_t* bytes = &content[done * stride];
+    for (const std::size_t channel : channels.first(channels.size() - 1)) {
+      is_whole &= inputs_.ring(channel).peek<true>(six, bytes, stride);
+      bytes += media::kSampleBytes;
     }
-    if (!ring.peek(first, bytes, stride, frames)) return false;
-    bytes += media::kSampleBytes;
+    is_whole &= inputs_.ring(channels.back()).peek<false>(six, bytes, stride);
   }
-  return true;
+  return is_whole;
 }
 
 void CardBridge::exchange(TrueTime now, Duration ahead, std::size_t frames, std::span<const float* const> in,
-                          std::span<float* const> out) {
+                          std::span<float* const> out, WakeEvent* for_inputs) {
   if (frames != period_) {
     period_ = frames;
     pace_.demand_jump();
@@ -133,6 +137,7 @@ void CardBridge::exchange(TrueTime now, Duration ahead, std::size_t frames, std:
   record(in, frames);
   next_period_ = pace_.next_period();
   delivered_until_ = recorded_until_.n;
+  if (for_inputs != nullptr) for_inputs->raise();
   play(out, frames);
   if (!expects_receipts_) note_receipt();
 }
@@ -147,9 +152,10 @@ void CardBridge::record(std::span<const float* const> in, std::size_t frames) {
   for (std::size_t done = 0; done < frames;) {
     const media::Resampler::Pass pass = from_card_.plan(step, frames - done, media::Resampler::kMostOut);
     for (std::size_t channel = 0; channel < in.size(); ++channel) {
-      if (const std::size_t later = channel + kChannelsAhead; later < in.size())
-        inputs_.ring(later).prefetch_to_write(recorded_until_ - inputs_.delay_in_use(later),
-                                              std::int64_t(pass.written) + 16);
+      if (const std::size_t later = channel + kChannelsAhead; later < in.size()) {
+        inputs_.ring(later).prefetch_to_write(recorded_until_ - inputs_.delay_in_use(later), pass.written);
+        prefetch(in[later] + done, pass.read);
+      }
       from_card_.run(inputs_.own(channel).history, in[channel] + done, samples.data());
       media::to_levels(samples.data(), levels.data(), pass.written);
       deliver(channel, recorded_until_ - inputs_.delay_in_use(channel), std::span(levels).first(pass.written));
@@ -187,8 +193,10 @@ void CardBridge::play(std::span<float* const> out, std::size_t frames) {
     // The horizon moves before the rings are read: see publish_outputs().
     const std::int64_t first = taken_until_.fetch_add(static_cast<std::int64_t>(pass.read));
     for (std::size_t channel = 0; channel < out.size(); ++channel) {
-      if (const std::size_t later = channel + kChannelsAhead; later < out.size())
-        outputs_.ring(later).prefetch_to_write({first + output_delay(later)}, std::int64_t(pass.read) + 16);
+      if (const std::size_t later = channel + kChannelsAhead; later < out.size()) {
+        outputs_.ring(later).prefetch_to_write({first + output_delay(later)}, pass.read);
+        prefetch(out[later] + done, pass.written);
+      }
       CardChannels::Own& output = outputs_.own(channel);
       const std::span taken = std::span(samples).first(pass.read);
       const std::int64_t from = first + output_delay(channel);

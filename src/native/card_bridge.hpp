@@ -10,6 +10,7 @@
 
 #include "native/card_channels.hpp"
 #include "native/card_pace.hpp"
+#include "native/wake_event.hpp"
 
 namespace corvane::native {
 
@@ -35,9 +36,10 @@ class CardBridge {
   void expect_word_clock();
   CardClock word_clock() const { return word_clock_; }
 
-  /// One period, which began at `now` by the machine's crystal. Show time is `ahead` of that.
+  /// One period, which began at `now` by the machine's crystal. Show time is `ahead` of that. It raises `for_inputs` as
+  /// soon as they can be captured.
   void exchange(TrueTime now, Duration ahead, std::size_t frames, std::span<const float* const> in,
-                std::span<float* const> out);
+                std::span<float* const> out, WakeEvent* for_inputs = nullptr);
 
   /// The card has missed a period. If it lost time by that, it jumps within a few periods, and slides the last samples
   /// within half a second. From any thread.

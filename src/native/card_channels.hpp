@@ -1,7 +1,9 @@
 // A sound card's inputs, or its outputs: a ring and a delay for each, and what the card's thread keeps for itself.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
+#include <bit>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -27,7 +29,11 @@ class CardChannels {
 
   /// From one thread, while the others run.
   void add(int ring_bits, media::Resampler::History history) {
-    rings_[size_].emplace(ring_bits, size_);
+    if (!rings_[size_]) {
+      // Each bank is as wide as all before it, so that a small card has no rings to spare.
+      const int width_bits = std::clamp(static_cast<int>(std::bit_width(size())) - 1, 0, kWidestBankBits);
+      std::ranges::move(SoundRing::make_bank(ring_bits, width_bits, banks_++), rings_.begin() + std::ssize(*this));
+    }
     own_[size_] = std::make_unique<Own>(Own{std::move(history)});
     ++size_;
   }
@@ -53,10 +59,13 @@ class CardChannels {
   }
 
  private:
+  static constexpr int kWidestBankBits = 4;
+
   std::vector<std::optional<SoundRing>> rings_{kMost};
   std::vector<std::unique_ptr<Own>> own_{kMost};
   std::vector<std::atomic<std::int64_t>> delays_ = decltype(delays_)(kMost);
   std::vector<std::atomic<std::int64_t>> in_use_ = decltype(in_use_)(kMost);
+  std::size_t banks_ = 0;
   std::atomic<std::size_t> size_ = 0;
 };
 

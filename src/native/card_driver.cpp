@@ -11,9 +11,8 @@ void CardLink::process(TrueTime began, std::size_t frames, std::span<const float
     for (float* output : out) std::fill_n(output, frames, 0.0F);
     return;
   }
-  bridge.exchange(began, ahead, frames, in, out);
+  bridge.exchange(began, ahead, frames, in, out, in.empty() ? nullptr : &wake);
   if (in.empty()) return;
-  wake.raise();
   quickest_callback = std::min(quickest_callback.load(), machine_now() - began);
 }
 

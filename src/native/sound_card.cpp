@@ -18,9 +18,6 @@ namespace {
 /// For the shortest packet and its transit.
 constexpr Duration kLeastNetworkTime = 250us;
 
-/// A lane fetches so much of an output's ring beyond the block that it writes.
-constexpr std::int64_t kSamplesAhead = 16;
-
 constexpr Duration kCheckInterval = 50ms;
 
 /// Between tries to open a card that has gone. A JACK client's threads have also ended by the first.
@@ -229,14 +226,18 @@ bool SoundCard::play(const media::Block& block) {
   const std::span members = block.group != nullptr ? block.group->members : std::span(&alone, 1);
   if (members.back().output + members.back().channels > bridge_.outputs()) return false;
   std::int64_t least_delay = std::numeric_limits<std::int64_t>::max();
+  std::int64_t most_delay = std::numeric_limits<std::int64_t>::min();
   bool lacks_output = false;
   for (const media::RouteGroup::Member& member : members) {
     for (std::size_t output = member.output; output < member.output + member.channels; ++output) {
-      least_delay = std::min(least_delay, member.later_by - bridge_.output_delay(output));
+      const std::int64_t delay = member.later_by - bridge_.output_delay(output);
+      least_delay = std::min(least_delay, delay);
+      most_delay = std::max(most_delay, delay);
       lacks_output |= link_.goes_nowhere[output].load(std::memory_order_relaxed);
     }
   }
   const auto is_late = [&] { return block.fire + least_delay < bridge_.horizon(); };
+  if (block.is_late_for_all != nullptr) *block.is_late_for_all = block.fire + most_delay < bridge_.horizon();
   if (is_late() || (lacks_output && block.group != nullptr)) return false;
   if (block.precedence == media::Precedence::fallback) {
     for (std::size_t channel = 0; channel < route.channels; ++channel)
@@ -251,15 +252,30 @@ bool SoundCard::play(const media::Block& block) {
 
 void SoundCard::write(std::span<const media::RouteGroup::Member> routes, const media::Block& block,
                       std::size_t stride) {
+  using Six = SoundRing::Six;
   const std::size_t frames = block.content.size() / stride;
-  for (const media::RouteGroup::Member& route : routes) {
-    const media::SampleTime fire = block.fire + route.later_by;
-    for (std::size_t channel = 0; channel < route.channels; ++channel) {
-      SoundRing& ring = bridge_.output(route.output + channel);
-      ring.prefetch_to_write(fire + static_cast<std::int64_t>(frames) + kSamplesAhead,
-                             static_cast<std::int64_t>(frames));
-      ring.put(fire, &block.content[(route.first_channel + channel) * kSampleBytes], stride, frames);
+  const auto for_each_channel = [&](const media::RouteGroup::Member& route, std::size_t frame, const auto& put) {
+    const std::uint8_t* bytes = block.content.data() + frame * stride + route.first_channel * kSampleBytes;
+    for (std::size_t output = route.output, end = output + route.channels; output < end;
+         ++output, bytes += kSampleBytes)
+      put(bridge_.output(output), bytes);
+  };
+  std::size_t done = 0;
+  for (; done + Six::kFrames <= frames; done += Six::kFrames) {
+    const media::SampleTime fire = block.fire + static_cast<std::int64_t>(done);
+    for (auto route = routes.begin(); route != routes.end();) {
+      const std::int32_t later_by = route->later_by;
+      const Six six = bridge_.output(0).six_from(fire + later_by);
+      for (; route != routes.end() && route->later_by == later_by; ++route)
+        for_each_channel(*route, done,
+                         [&](SoundRing& ring, const std::uint8_t* bytes) { ring.put(six, bytes, stride); });
     }
+  }
+  if (done == frames) return;
+  for (const media::RouteGroup::Member& route : routes) {
+    const media::SampleTime fire = block.fire + static_cast<std::int64_t>(done) + route.later_by;
+    for_each_channel(route, done,
+                     [&](SoundRing& ring, const std::uint8_t* bytes) { ring.put(fire, bytes, stride, frames - done); });
   }
 }
 

@@ -22,6 +22,7 @@ TEST(AFilter, GivesThePlainSumForEachOutput) {
       const std::vector<float> window = noise(400, random);
       Filter filter{std::vector<Filter::Row>(100), 1 + random.below(100), outputs};
       for (std::size_t& start : filter.starts) start = random.below(280);
+      if (outputs % 2 == 0) filter.starts = {filter.rows, filter.rows + 16, filter.rows + 32, filter.rows + 48};
       for (Filter::Row& row : filter.coefficients) std::ranges::copy(noise(64, random), row.by_output.begin());
       std::array<float, Filter::kMostOutputs> out{};
       filter.run(window.data(), out.data());

@@ -335,6 +335,44 @@ TEST(AnInputsNextSamples, AreAwaitedOnlyUntilTheCardIsTooLateToBringThem) {
   EXPECT_TRUE(card.bridge.is_overdue(now + 20ms));
 }
 
+TEST(APacketOfAnySizeAndOfAnyInputs, IsCapturedAsItsSamplesAreOneByOneAcrossTheEndOfTheRings) {
+  constexpr std::size_t kInputs = 37;
+  std::minstd_rand dice;
+  CardBridge bridge(48'000, kPeriod, kInputs, 0);
+  std::vector<std::array<float, kPeriod>> buffers(kInputs);
+  std::vector<const float*> in;
+  for (std::size_t input = 0; input < kInputs; ++input) {
+    bridge.set_input_delay(input, static_cast<std::int64_t>(input % 3 * 7));
+    in.push_back(buffers[input].data());
+  }
+  const media::SampleTime start{(media::sample_at(kStart).n | ((1 << 17) - 1)) / 48 * 48 - 480};
+  for (int period = 0; period < 4; ++period) {
+    for (auto& buffer : buffers)
+      std::ranges::generate(buffer, [&] { return static_cast<float>(dice()) / 0x1p30F - 1; });
+    bridge.exchange(TrueTime{} + from_seconds(period * 256 / 48e3), media::time_of(start) - ShowTime{}, kPeriod, in,
+                    {});
+  }
+  int wholes = 0;
+  for (media::SampleTime first = start - 30; first < start + 1030; ++first.n) {
+    const std::size_t frames = std::array{6, 8, 12, 16, 48}[dice() % 5];
+    std::vector<std::size_t> inputs(1 + dice() % 9);
+    std::ranges::generate(inputs, [&] { return dice() % kInputs; });
+    Blob expected;
+    for (std::size_t at = 0; at < frames * inputs.size(); ++at) {
+      const auto level =
+          bridge.captured(inputs[at % inputs.size()], first + static_cast<std::int64_t>(at / inputs.size()));
+      for (int shift = 16; level && shift >= 0; shift -= 8)
+        expected.push_back(static_cast<std::uint8_t>(*level >> shift));
+    }
+    Blob content(frames * inputs.size() * 3);
+    ASSERT_EQ(bridge.capture_whole(inputs, first, content), expected.size() == content.size());
+    if (expected.size() != content.size()) continue;
+    ASSERT_EQ(content, expected);
+    ++wholes;
+  }
+  EXPECT_GT(wholes, 900);
+}
+
 TEST(ASampleThatCameLate, IsNotHeardALapLater) {
   SoundRing ring(4);
   ring.put({3}, 0xff'ffff);

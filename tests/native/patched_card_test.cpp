@@ -71,6 +71,7 @@ class PatchedCard final : nodes::QuietPlatform, media::ReceiverActions, recordin
   std::array<std::int64_t, kOutputs> recorded{};                           ///< samples, that were handed over in time
   std::array<std::int64_t, kOutputs> gaps{};                               ///< packets
   int clock_readings = 0;
+  int blocks_offered = 0;
 
  private:
   std::unique_ptr<SoundCard> open_card() {
@@ -101,8 +102,14 @@ class PatchedCard final : nodes::QuietPlatform, media::ReceiverActions, recordin
     }
   }
 
-  platform::Converters& converters() override { return through_card_; }
-  bool play(const media::Block& /*block*/) override { return false; }
+  bool play(const media::Block& block) override {
+    ++blocks_offered;
+    return through_card_.play(block);
+  }
+  bool takes_groups() const override { return through_card_.takes_groups(); }
+  std::optional<media::SampleSpan> take_outage(media::SampleTime now) override {
+    return through_card_.take_outage(now);
+  }
   void gap(const media::Stream& /*stream*/, const media::Gap& gap) override { gaps[gap.output] += gap.packets; }
   void join(const media::Stream& /*stream*/) override {}
   void leave(const media::Stream& /*stream*/) override {}
@@ -222,6 +229,23 @@ TEST(ScatteredRoutes, HaveGapsOnlyOnTheOutputsThatTheCardLacksOrHasTakenAlready)
   desk.receiver().patch({}, desk.sample());
   desk.run_for(100ms);
   EXPECT_EQ(std::vector(desk.gaps.begin(), desk.gaps.begin() + 4), (std::vector<std::int64_t>{0, 20, 31, 0}));
+}
+
+TEST(ScatteredRoutes, AreSparedEachPacketThatIsTooLateForThemAllAndReportItAsAGap) {
+  PatchedCard desk;
+  prepare_all_streams(desk);
+  std::vector<media::Route> routes;
+  for (media::OutputId output = 0; output < 4; ++output) routes.push_back({eight_channels(0), output, 1, output});
+  desk.receiver().patch(routes, desk.sample() + 48);
+  desk.run_for(20ms);
+  for (std::size_t output = 0; output < 4; ++output) desk.link().bridge.set_output_delay(output, 480);
+  desk.run_for(1ms);
+  desk.blocks_offered = 0;
+  desk.run_for(30ms);
+  EXPECT_EQ(desk.blocks_offered, 30);
+  desk.receiver().patch({}, desk.sample());
+  desk.run_for(100ms);
+  EXPECT_EQ(std::vector(desk.gaps.begin(), desk.gaps.begin() + 4), (std::vector<std::int64_t>{31, 31, 31, 31}));
 }
 
 }  // namespace

@@ -131,6 +131,11 @@ bool TwoLaneDevice::play(const media::Block& block) {
   const auto for_each_route = [&block](const auto& visit) {
     block.group != nullptr ? block.group->for_each_block(block, visit) : visit(block);
   };
+  if (block.is_late_for_all != nullptr) {
+    *block.is_late_for_all = true;
+    for_each_route([&](const media::Block& own) { *block.is_late_for_all &= own.fire <= sample(); });
+    if (*block.is_late_for_all) return false;
+  }
   for_each_route([this](const media::Block& own) { write(own); });
   const bool in_time = sample() < block.fire;
   if (block.group != nullptr && !in_time) return false;
