@@ -1,8 +1,11 @@
 // The least that one hop can do: eight channels in 125 µs packets on both legs, with no clock to follow and no keys.
 //   bare_pair send|receive SECONDS LATENCY_US
 // The receiver prints how many packets it read later than that after their first sample. bench/sending runs it.
+//   bare_pair picture SECONDS 0
+// The least that a camera can do: the bursts that ST 2110-21 allows 1080p50, of bytes that never change.
 #include <arpa/inet.h>
 #include <net/if.h>
+#include <netinet/udp.h>
 #include <poll.h>
 #include <sys/mman.h>
 
@@ -46,6 +49,17 @@ void send_until(const std::array<Leg, 2>& legs, Clock::time_point end) {
   }
 }
 
+void send_picture_until(const std::array<Leg, 2>& legs, Clock::time_point end) {
+  constexpr int kPacketBytes = 1228;
+  constexpr int kBurst = 12;
+  const std::vector<char> burst(std::size_t{kBurst} * kPacketBytes);
+  for (const Leg& leg : legs) setsockopt(leg.number, SOL_UDP, UDP_SEGMENT, &kPacketBytes, sizeof kPacketBytes);
+  for (Clock::time_point due = Clock::now(); due < end; due += Clock::duration{1s} * kBurst / 216'000) {
+    std::this_thread::sleep_until(due);
+    for (const Leg& leg : legs) sendto(leg.number, burst.data(), burst.size(), 0, leg.place(), sizeof leg.group);
+  }
+}
+
 void receive_until(const std::array<Leg, 2>& legs, Clock::time_point end, Clock::duration latency) {
   std::array watched{pollfd{legs[0].number, POLLIN}, pollfd{legs[1].number, POLLIN}};
   long late = 0;
@@ -70,9 +84,10 @@ void receive_until(const std::array<Leg, 2>& legs, Clock::time_point end, Clock:
 int main(int count, char** arguments) {
   const std::vector<std::string> words(arguments, arguments + count);
   if (words.size() != 4) return 2;
-  const bool sends = words[1] == "send";
+  const bool sends = words[1] != "receive";
   const std::array legs{Leg("red", "239.200.0.1", sends), Leg("blue", "239.201.0.1", sends)};
   const Clock::time_point end = Clock::now() + std::stol(words[2]) * 1s;
   mlockall(MCL_CURRENT);
+  if (words[1] == "picture") return send_picture_until(legs, end), 0;
   sends ? send_until(legs, end + 2s) : receive_until(legs, end, std::stol(words[3]) * 1us);
 }

@@ -94,14 +94,19 @@ Haul KernelMediaLeg::collect_ring(PacketRing& ring, Taker& taker) {
   const std::size_t count = ring.waiting(kRingBatch);
   system_clock_.compare();
   taker.begin_batch();
+  std::size_t packets = 0;  // a frame may be a burst of them
   for (std::size_t taken = 0; taken < count;) {
     const std::size_t some = std::min(count - taken, ArrivalBatch::kMost);
-    for (std::size_t ahead = 0; ahead < some; ++ahead) take_entry(ring.at(ahead), taker);
+    for (std::size_t ahead = 0; ahead < some; ++ahead) {
+      const PacketRing::Entry entry = ring.at(ahead);
+      packets += entry.segment_bytes == 0 ? 1 : entry.stamped.datagram.payload.size() / entry.segment_bytes;
+      take_entry(entry, taker);
+    }
     arrivals_.flush(taker);
     finished_until_.set(ring.stamp(some - 1));
     for (const std::size_t end = taken + some; taken < end; ++taken) ring.pop();
   }
-  return {count, count == kRingBatch};
+  return {packets, count == kRingBatch};
 }
 
 void KernelMediaLeg::take_entry(PacketRing::Entry entry, Taker& taker) {

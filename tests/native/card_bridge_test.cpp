@@ -357,14 +357,14 @@ TEST(APacketOfAnySizeAndOfAnyInputs, IsCapturedAsItsSamplesAreOneByOneAcrossTheE
     const std::size_t frames = std::array{6, 8, 12, 16, 48}[dice() % 5];
     std::vector<std::size_t> inputs(1 + dice() % 9);
     std::ranges::generate(inputs, [&] { return dice() % kInputs; });
-    Blob expected;
+    std::vector<std::uint8_t> expected;
     for (std::size_t at = 0; at < frames * inputs.size(); ++at) {
       const auto level =
           bridge.captured(inputs[at % inputs.size()], first + static_cast<std::int64_t>(at / inputs.size()));
       for (int shift = 16; level && shift >= 0; shift -= 8)
         expected.push_back(static_cast<std::uint8_t>(*level >> shift));
     }
-    Blob content(frames * inputs.size() * 3);
+    std::vector<std::uint8_t> content(frames * inputs.size() * 3);
     ASSERT_EQ(bridge.capture_whole(inputs, first, content), expected.size() == content.size());
     if (expected.size() != content.size()) continue;
     ASSERT_EQ(content, expected);
