@@ -53,3 +53,38 @@ Our first fix for 761000709 also had the keepers save every such refusal. That b
 
 **One changed outcome is left, as a limit.** If the removed rack cannot be heard at all, and the store and the keepers lack the outcome, the retry is still `superseded`.
 The only other answer is `unavailable` for ever, also on the common night on which the rack was dead all along. No night of the sweep met it.
+
+## The counts
+
+Each seed ran once. The builds are in order, and each has the fixes that were ready when it was made. Every wrong night is in the table above.
+
+| Options | Build | Seeds | Nights | Wrong | Late |
+|---|---|---|---:|---:|---:|
+| `--mixed` | `0e5b866c` | from 760000000 | 3,480 | 4 | 9 |
+| | `5541df63` | from 760003480 | 1,520 | 1 | 4 |
+| | `3c9c5a2f` | from 763000000 | 840 | 1 | 0 |
+| | `b1b8978c` | from 763000840 | 2,540 | 2 | 8 |
+| | `cafc9241` | from 763003380 | 400 | 0 | 1 |
+| none | `0e5b866c` | from 761000000 | 1,150 | 1 | 1 |
+| | `5541df63` | from 761001150 | 3,850 | 0 | 0 |
+| | `b1b8978c` | from 764000000 | 900 | 0 | 0 |
+| | `cafc9241` | from 764000900 | 1,100 | 0 | 1 |
+| `--mixed --two-stores` | `0e5b866c` | from 762000000 | 500 | 1 | 5 |
+| | `3c9c5a2f` | from 765000000 | 410 | 0 | 5 |
+| | `b1b8978c` | from 765000410 | 590 | 1 | 0 |
+
+Another 400 mixed nights from 769000000 tried changes before they landed. One was wrong (769000109) and one late (769000092).
+
+**No build has yet had the whole sweep without a wrong night.** About one mixed night in 1,100 was wrong, each for another reason but for one pair, so expect more.
+
+## The nights that cost only time
+
+The first three digits of a seed give its options in the table above. We have mended none of these.
+
+| What was late | Nights |
+|---|---|
+| A request. Late faults emptied or restarted the leading store after the crew's last `corvane lead`, so both controllers stood by | 762000144, 762000158, 762000323, 765000045, 765000056, 765000107 |
+| A request, in a backlog that was still being worked off | 760003717, 762000271 |
+| A request, not traced | 760000177, 760000333, 760000715, 760001498, 760002275, 760002391, 760003513, 760004013, 763002314, 763002675, 763003246, 765000088 |
+| Sound, not traced | 760000466, 760000903, 760001021, 763000840, 763000933, 763002307, 763003570, 765000350 |
+| A lock, an election or an alignment, not traced | 760004135, 761000462, 762000100, 763002139, 763002196, 764001637 |
