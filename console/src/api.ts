@@ -58,7 +58,8 @@ export async function fetchText(path: string, { method, body, of = controller, p
 export const ask = async <T>(path: string, question: Question = {}): Promise<T> =>
   JSON.parse(await fetchText(path, question));
 
-export const sdpOf = (stream: string) => fetchText(`/streams/${encodeURIComponent(stream)}/sdp`, {});
+export const sdpOf = (stream: string, isAnnounced = false) =>
+  fetchText(`/streams/${encodeURIComponent(stream)}/sdp${isAnnounced ? "?announced=true" : ""}`, {});
 
 export const pause = (ms: number) => new Promise((resume) => setTimeout(resume, ms));
 

@@ -52,7 +52,8 @@ function usePlace(names: string[]): [view: string, subject?: string] {
     onhashchange = () => setHash(location.hash);
     setHash(location.hash); // It may have changed since the first drawing.
     onkeydown = (event) => {
-      if ((event.target as Element).matches("input, select") || event.ctrlKey || event.metaKey || event.altKey) return;
+      const isTyped = (event.target as Element).matches("input, select, textarea");
+      if (isTyped || event.ctrlKey || event.metaKey || event.altKey) return;
       if (names[+event.key - 1]) location.hash = names[+event.key - 1];
       if (event.key !== "/") return;
       event.preventDefault();

@@ -32,8 +32,18 @@ export interface Stream {
   labels?: string[];
   kind: "audio" | "video";
   channels: number;
+  /** Its sender resamples it from another clock. */
+  is_feed?: boolean;
 }
 export type Described = Pick<Stream, "name" | "kind" | "channels">;
+export interface Feed {
+  sent_to: string;
+  state: "unknown" | "absent" | "wrong-format" | "timing" | "wrong-rate" | "playing";
+  fast_ppm?: number;
+  buffer_ms?: number;
+  whole_on?: Network[];
+}
+export type Listed = Described & { announced_ms_ago: number | null; feed?: Feed };
 export interface Show {
   name: string;
   latency_ms: number;

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "alarms/findings.hpp"
+#include "media/description.hpp"
 
 namespace corvane::alarms {
 namespace {
@@ -35,6 +36,7 @@ struct WrongClock {
   media::FeedClock clock;
   std::string name = "a foreign stream";
   bool is_on_show_time = true;  ///< by its SDP
+  media::Format format;
   bool is_silent = false;
   std::vector<NodeId> receivers;
   std::uint32_t routes = 0;
@@ -50,7 +52,9 @@ void add_receiver(const control::ListedDevice& device, const media::FeedClock& c
     const bool is_backup = listed.route.backup && listed.route.backup->stream.id == clock.stream;
     if (listed.route.stream.id != clock.stream && !is_backup) continue;
     wrong.name = is_backup ? listed.backup : listed.stream;
-    wrong.is_on_show_time = (is_backup ? listed.route.backup->stream : listed.route.stream).is_foreign_on_show_time();
+    const media::Stream& stream = is_backup ? listed.route.backup->stream : listed.route.stream;
+    wrong.is_on_show_time = stream.is_foreign_on_show_time();
+    wrong.format = stream.format;
     ++wrong.routes;
   }
 }
@@ -74,6 +78,13 @@ std::string effect_of(const WrongClock& wrong) {
   return rate + (drift == 0ns ? "It plays, but may be that far out of step." : "It plays, and will fall silent.");
 }
 
+std::string advice_on(const WrongClock& wrong) {
+  const std::string lock = fmt::format("{} its sender to this show's grandmaster, and patch it from its present SDP.",
+                                       wrong.is_on_show_time ? "If our own clocks have no alarm, lock" : "Lock");
+  if (!wrong.is_on_show_time && std::holds_alternative<media::VideoFormat>(wrong.format)) return lock;
+  return fmt::format("{} Or {}.", lock, media::advice_on_other_clock(wrong.format));
+}
+
 void find_wrong_clocks(const Survey& survey, std::vector<Alarm>& alarms) {
   std::map<StreamId, WrongClock> by_stream;
   for (const control::ListedDevice& device : survey.devices) {
@@ -82,19 +93,14 @@ void find_wrong_clocks(const Survey& survey, std::vector<Alarm>& alarms) {
       add_receiver(device, clock, by_stream[clock.stream]);
   }
   for (auto& [stream, wrong] : by_stream) {
-    alarms.push_back(
-        {.key = wrong.routes > 0 ? wrong.name : fmt::format("{:08x}", stream),
-         .cause = Cause::feed_clock,
-         .severity = wrong.is_silent ? Severity::failing : Severity::warning,
-         .title = title_of(wrong),
-         .effect = effect_of(wrong),
-         .advice =
-             wrong.is_on_show_time
-                 ? "If our own clocks have no alarm, lock its sender to this show's grandmaster, and patch it from "
-                   "its present SDP. Or delete the SDP's `a=mediaclk` line, to play it by its own clock."
-                 : "Lock its sender to this show's grandmaster, and patch it from its present SDP.",
-         .receivers = std::move(wrong.receivers),
-         .routes = wrong.routes});
+    alarms.push_back({.key = wrong.routes > 0 ? wrong.name : fmt::format("{:08x}", stream),
+                      .cause = Cause::feed_clock,
+                      .severity = wrong.is_silent ? Severity::failing : Severity::warning,
+                      .title = title_of(wrong),
+                      .effect = effect_of(wrong),
+                      .advice = advice_on(wrong),
+                      .receivers = std::move(wrong.receivers),
+                      .routes = wrong.routes});
   }
 }
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "alarms/resampled_feeds.hpp"
 #include "alarms/zone_power.hpp"
 
 namespace corvane::alarms {
@@ -104,6 +105,7 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
   traces_ = tracer_.trace(survey, hearsay, now);
   const std::vector<Break> breaks = find_breaks(show_, home_, hearsay, traces_);
   mark_breaks(breaks, now);
+  mark_feeds(show_, hearsay, traces_);
   const timing::ClockIdentity leader = most_followed_clock(show_, hearsay);
   const Scene scene{show_, home_, hearsay, traces_, grandmaster_with(show_, leader), is_foreign_clock(show_, leader)};
 
@@ -120,6 +122,7 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
   fold_reserve_into_zones(show_, findings);
   find_backup_trouble(show_, survey, findings);
   find_feed_trouble(survey, findings);
+  find_resampled_feed_trouble(scene, findings);
   find_control_trouble(show_, survey, findings);
   if (const std::string& trouble = survey.leadership.trouble; !trouble.empty()) {
     findings.push_back({"", Cause::store, Severity::warning, "The controller's store is in trouble",

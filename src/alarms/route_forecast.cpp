@@ -5,6 +5,7 @@
 #include <set>
 
 #include "alarms/damage.hpp"
+#include "alarms/resampled_feeds.hpp"
 
 namespace corvane::alarms {
 namespace {
@@ -57,18 +58,32 @@ wire::Traffic traffic_of(const media::Stream& stream) {
   return std::holds_alternative<media::VideoFormat>(stream.format) ? wire::Traffic::video : wire::Traffic::audio;
 }
 
+/// What would be left of a feed from another clock at the device that takes it in. Only its last cables are known.
+Delivery feed_left(const Premise& premise, NodeId device, const media::FeedStatus& status) {
+  Delivery left = Delivery::none;
+  for (const Leg leg : kLegs) {
+    if (!status.is_whole[leg] && status.is_whole[other(leg)]) continue;
+    const show::Hop last[] = {{premise.show.nodes[device].ports[port_of(leg)], show::Direction::down}};
+    left = std::max(left, premise.damage.delivery(last, wire::Traffic::audio, status.buffer / 2));
+  }
+  return left;
+}
+
 void add_ways(const Premise& premise, const Trace& trace, wire::Traffic traffic, std::vector<Way>& ways) {
   const bool is_selected = ways.empty();
+  const media::FeedStatus* feed = status_of_feed(premise.show, premise.hearsay, trace.stream);
+  const Delivery of_source = feed ? feed_left(premise, trace.sender, *feed) : Delivery::whole;
   for (const Leg leg : kLegs) {
     const Delivery now = present_delivery(premise, trace, leg);
     const Delivery left = premise.damage.delivery(trace.path[leg], traffic, margin_on(premise, trace, leg));
-    ways.push_back({trace.sender, leg, is_selected, trace.is_foreign, now, std::min(now, left)});
+    ways.push_back(
+        {trace.sender, leg, is_selected, trace.is_foreign || feed != nullptr, now, std::min({now, left, of_source})});
   }
 }
 
 /// The monitor traces only the sources that sound.
 Trace trace_of(const Premise& premise, StreamId stream, NodeId receiver, bool unseen) {
-  Trace trace{.receiver = receiver, .is_foreign = media::is_foreign(stream), .unseen = unseen};
+  Trace trace{.receiver = receiver, .is_foreign = media::is_foreign(stream), .stream = stream, .unseen = unseen};
   trace.sender = trace.is_foreign ? trace.receiver : premise.show.streams[stream].sender;
   for (const Leg leg : kLegs) {
     trace.path[leg] = show::path_between(premise.show, trace.sender, trace.receiver, leg);
@@ -102,6 +117,8 @@ std::string why_silent(const Premise& premise, const Trace& trace, std::span<con
   if (premise.damage.stops(trace.receiver)) return "the receiver stops";
   if (best(ways, &Way::now, [&](const Way& way) { return !premise.damage.stops(way.sender); }) == Delivery::none)
     return "the sender stops";
+  const media::FeedStatus* feed = status_of_feed(premise.show, premise.hearsay, trace.stream);
+  if (feed && feed_left(premise, trace.sender, *feed) == Delivery::none) return "the sender loses its feed";
   for (const Leg leg : kLegs) {
     if (best(ways, &Way::now, [leg](const Way& way) { return way.leg == leg; }) == Delivery::none)
       return fmt::format("it loses {}, and {} is down already", name(other(leg)), name(leg));

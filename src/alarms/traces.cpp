@@ -50,7 +50,7 @@ bool Trace::has_gaps() const {
 }
 
 bool Trace::is_unprotected() const {
-  return blocked.red || blocked.blue || std::max(loss.red, loss.blue) > kMostLoss ||
+  return blocked.red || blocked.blue || has_unprotected_feed || std::max(loss.red, loss.blue) > kMostLoss ||
          standing == control::Standing::unprotected;
 }
 

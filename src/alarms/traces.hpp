@@ -32,6 +32,8 @@ struct Trace {
   std::optional<Duration> skew;    ///< the least of the last three seconds' means, so that one hiccup is no trend
   std::optional<Duration> margin;  ///< likewise the most
   bool out_of_place = false;
+  bool has_unprotected_feed =
+      false;  ///< its stream carries a feed from another clock, which a leg does not bring whole
 
   bool is_unmeasured = false;  ///< it may be playing, and its counters have yet to show how well
   bool unseen = false;         ///< its receiver is silent, or does not report its routes

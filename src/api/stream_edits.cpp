@@ -15,12 +15,24 @@ std::string name_in(const Call& call) {
   return call.text("name");
 }
 
+std::optional<media::ForeignFeed> read_feed(Object& object) {
+  const std::optional<std::string> text = object.text("sdp");
+  const std::optional<int> buffer =
+      object.scaled("buffer_ms", 1ms / 1us, media::kShortestFeedBuffer / 1us, media::kLongestFeedBuffer / 1us);
+  if (!text && buffer) object.reject("buffer_ms", "is for a feed from another clock, so it needs `sdp`");
+  if (!text) return std::nullopt;
+  const Result<std::string> sdp = media::feed_sdp(*text);
+  if (!sdp) throw BadRequest{sdp.error().message};
+  return media::ForeignFeed{*sdp, buffer ? std::optional<Duration>(*buffer * 1us) : std::nullopt};
+}
+
 ShowEdit read_addition(const Call& call, std::string_view body) {
   show::NewStream stream{name_in(call)};
   control::Request request = read_request(call, body, [&](Object& object, control::Request& made) {
     stream.from = object.need("from", object.text("from"));
     if (!control::is_name(stream.from)) object.reject("from", "must be a device's name");
-    stream.channels = object.number("channels", 1, media::kMaxChannels).value_or(stream.channels);
+    stream.channels = object.number("channels", 1, media::kMaxChannels);
+    stream.feed = read_feed(object);
     stream.card_inputs = object.text("card_inputs").value_or("");
     stream.labels = object.names("labels");
     made.action =

@@ -1,5 +1,6 @@
 #include "api/streams.hpp"
 
+#include "alarms/resampled_feeds.hpp"
 #include "api/labels.hpp"
 #include "api/service.hpp"
 #include "media/description.hpp"
@@ -43,12 +44,30 @@ Json view_of(const wire::Sdp& sdp, std::string_view sender, std::optional<Durati
           {"announced_ms_ago", age ? Json(*age / 1ms) : Json()}};
 }
 
+/// Its state is `unknown` while the device that takes it in is not heard.
+Json view_of(const media::ForeignFeed& feed, const media::FeedStatus* status) {
+  Json view{{"sent_to", feed.source().destinations()}, {"state", status ? name(status->state) : "unknown"}};
+  if (!status || status->state != media::FeedState::playing) return view;
+  view["fast_ppm"] = static_cast<double>(-status->drift / 10ns) / 100;
+  view["buffer_ms"] = static_cast<double>(status->buffer / 1us) / 1000;
+  view["whole_on"] = Json::array();
+  for (const Leg leg : kLegs) {
+    if (status->is_whole[leg]) view["whole_on"].push_back(name(leg));
+  }
+  return view;
+}
+
 void get_streams(Service& service, const Call& call) {
-  service.ask_leader(call, discoveries_of, [&show = service.listed, call](const Discoveries& found) {
+  service.ask_leader(call, discoveries_of, [&service, call](const Discoveries& found) {
+    const show::Show& show = service.listed;
+    const alarms::Hearsay hearsay(service.lookout.survey(), service.show.nodes.size());
     Json streams = Json::array();
     for (const show::Stream& own : show.streams) {
       streams.push_back(view_of(media::describe(own.name, own.media, {}), show.nodes[own.sender].name, {}));
       if (!own.labels.texts.empty()) streams.back()["labels"] = own.labels.texts;
+      if (!own.feed) continue;
+      const StreamId id = show::find_stream(service.show, own.name).value_or(media::kForeignBit);
+      streams.back()["feed"] = view_of(*own.feed, alarms::status_of_feed(service.show, hearsay, id));
     }
     for (const auto& [sdp, announcer, age] : found.streams) streams.push_back(view_of(sdp, dotted(announcer), age));
     keep_those_with(call.text("find"), streams);
@@ -82,7 +101,7 @@ void answer_with_announced(const show::Show& show, const Call& call, const Disco
 
 void get_sdp(Service& service, const Call& call) {
   const std::optional<StreamId> own = show::find_stream(service.show, call.text("name"));
-  if (!own) {
+  if (!own || call.text("announced") == "true") {
     return service.ask_leader(call, discoveries_of, [&service, call](const Discoveries& found) {
       answer_with_announced(service.listed, call, found);
     });

@@ -197,6 +197,7 @@ Json view_of(const show::Show& show) {
                        {"labels", stream.labels.texts},
                        {"kind", audio ? "audio" : "video"},
                        {"channels", audio ? audio->channels : 1}});
+    if (stream.feed) streams.back()["is_feed"] = true;
   }
   return {{"name", show.name},
           {"latency_ms", milliseconds(show.latency)},

@@ -19,6 +19,7 @@
 #include "show/budget.hpp"
 #include "show/card_inputs.hpp"
 #include "show/document.hpp"
+#include "show/feeds.hpp"
 #include "show/identity.hpp"
 #include "show/latency.hpp"
 #include "show/revise.hpp"
@@ -90,6 +91,11 @@ control::Plant plant_of(const show::Show& show) {
     plant.streams.push_back(
         {{stream.name, stream.media}, positions[stream.sender], show::load_of(stream.media).reserved, stream.removed});
     plant.streams.back().audio_bytes = static_cast<double>(show::load_of(stream.media).audio_bytes);
+    if (stream.feed && !stream.removed) {
+      const control::Source feed = show::foreign_source_of(stream);
+      plant.learn({feed});
+      plant.devices[positions[stream.sender]].taken_in.push_back(feed.stream.id);
+    }
     const auto* video = std::get_if<media::VideoFormat>(&stream.media.format);
     if (video && video->pacing == media::Pacing::burst)
       plant.streams.back().burst_bytes = static_cast<double>(show::load_of(stream.media).video_bytes);
@@ -104,6 +110,7 @@ control::Plant plant_of(const show::Show& show) {
   plant.latency = show.latency;
   plant.skew_window = show.skew_window;
   plant.packet_time = show::packet_time(show);
+  plant.has_own_time = show::has_own_time(show);
   return plant;
 }
 
@@ -135,8 +142,13 @@ class SettingsSource {
                                    .retired = node.removed && node.is_grandmaster()};
     for (const StreamId sent : sent_[id]) {
       const show::Stream& stream = show_.streams[sent];
-      settings.inputs.push_back(
-          {{stream.name, stream.media}, stream.wav, stream.wav_name, card_inputs_[sent], stream.labels.texts});
+      settings.inputs.push_back({{stream.name, stream.media},
+                                 stream.wav,
+                                 stream.wav_name,
+                                 card_inputs_[sent],
+                                 stream.labels.texts,
+                                 stream.feed,
+                                 stream.feed ? show::skew_window_of(show_, id) : 0ns});
     }
     if (std::ranges::any_of(settings.inputs, [](const auto& it) { return !it.wav.empty(); }))
       settings.start = show_.start;

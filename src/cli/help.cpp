@@ -79,6 +79,7 @@ corvane stream list
 corvane stream sdp drums > drums.sdp
 corvane stream sdp drums --leg red
 corvane stream add dj --from box-keys --label 'DJ left' --label 'DJ right'
+corvane stream add truck --from box-keys --sdp truck.sdp
 corvane stream remove dj --remove-routes
 corvane label drums:1 'Kick in'              a stream's channel
 corvane label wedge-1:1 'Åsa, centre'        a receiver's output

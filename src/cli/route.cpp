@@ -1,7 +1,6 @@
 #include "cli/route.hpp"
 
 #include <cstdio>
-#include <fstream>
 #include <memory>
 
 #include "cli/controller_client.hpp"
@@ -86,16 +85,7 @@ Result<Json> backup_edit_of(const EditArguments& arguments) {
   return edit;
 }
 
-/// Written afresh, so that what is sent is plain text whatever the file held.
-Result<std::string> read_sdp(const std::string& file) {
-  std::ifstream in(file);
-  std::string text(wire::kLongestSdp + 1, '\0');
-  text.resize(static_cast<std::size_t>(in.read(text.data(), std::ssize(text)).gcount()));
-  if (!in.is_open() || in.bad()) return fail("cannot read {}", file);
-  const Result<wire::Sdp> sdp = wire::parse_sdp(text);
-  if (!sdp) return fail("{}: {}", file, sdp.error().message);
-  return wire::write_sdp(*sdp);
-}
+Result<std::string> rewritten(std::string_view sdp) { return wire::parse_sdp(sdp).map(wire::write_sdp); }
 
 Result<Exit> send_edit(EditArguments& arguments) {
   if (arguments.announced && arguments.source.find(':') != std::string::npos) {
@@ -112,7 +102,7 @@ Result<Exit> send_edit(EditArguments& arguments) {
   if (arguments.announced) (*edit)["sap"] = true;
   if (arguments.announced || !arguments.sdp_file.empty()) {
     const auto sdp = arguments.announced ? arguments.client.fetch_for_change(sdp_path((*edit)["stream"]))
-                                         : read_sdp(arguments.sdp_file);
+                                         : read_sdp_file(arguments.sdp_file, rewritten);
     if (!sdp) return arguments.client.give_up(sdp.error());
     if (!sdp->empty()) (*edit)["sdp"] = *sdp;
   }

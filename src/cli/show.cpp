@@ -31,11 +31,13 @@ struct Arguments {
   /// The file is read here, where its sites and its WAV files are.
   Result<Json> body() const {
     // Only the controller knows whether the option is to replace `latency` or `rehearsal_latency`.
-    show::LoadOptions as_written = reading;
+    show::LoadOptions for_apply = reading;
+    for_apply.is_for_apply = true;
+    show::LoadOptions as_written = for_apply;
     as_written.latency.reset();
     Result<show::Show> loaded = show::load_show(file, as_written);
     // A file that needs the option has no latency of its own to keep.
-    if (!loaded && reading.latency) loaded = show::load_show(file, reading);
+    if (!loaded && reading.latency) loaded = show::load_show(file, for_apply);
     return std::move(loaded).map([&](show::Show show) {
       const std::filesystem::path path = std::filesystem::absolute(file);
       Json body{{"file", path.filename().string()}};

@@ -1,6 +1,8 @@
 #include "cli/stream.hpp"
 
+#include <fstream>
 #include <memory>
+#include <thread>
 
 #include "base/ids.hpp"
 #include "cli/label.hpp"
@@ -11,15 +13,32 @@
 namespace corvane::cli {
 namespace {
 
+std::string feed_text(const Json& feed) {
+  const std::string what = "resampled from " + text(feed["sent_to"]);
+  if (feed["state"] != "playing") return fmt::format("{}: {}", what, text(feed["state"]));
+  const double fast = feed["fast_ppm"].get<double>();
+  const Json& legs = feed["whole_on"];
+  return fmt::format("{}: {:.1f} ppm {}, buffer {:g} ms{}", what, std::abs(fast), fast < 0 ? "slow" : "fast",
+                     feed["buffer_ms"].get<double>(),
+                     legs.size() == 2 ? ""
+                     : legs.empty()   ? ", losing packets"
+                                      : ", on " + text(legs[0]) + " only");
+}
+
+std::string remark_on(const Json& stream) {
+  if (const Json& age = stream["announced_ms_ago"]; !age.is_null())
+    return fmt::format("by SAP, {} s ago", age.get<std::int64_t>() / 1000);
+  const std::string labels = labels_text(stream, "labels");
+  return stream.contains("feed") ? feed_text(stream["feed"]) + (labels.empty() ? "" : "; " + labels) : labels;
+}
+
 void print_streams(const Json& answer) {
   std::vector<Row> rows;
   for (const Json& stream : answer["streams"]) {
     std::string groups;
     for (const Json& group : stream["groups"]) groups += (groups.empty() ? "" : " ") + text(group);
-    const Json& age = stream["announced_ms_ago"];
     rows.push_back({text(stream["name"]), text(stream["sender"]), text(stream["format"]), text(stream["clock"]), groups,
-                    age.is_null() ? labels_text(stream, "labels")
-                                  : fmt::format("by SAP, {} s ago", age.get<std::int64_t>() / 1000)});
+                    remark_on(stream)});
   }
   print_table({"STREAM", "SENDER", "FORMAT", "CLOCK", "GROUPS", ""}, "<<<<<<", rows);
   for (const Json& refused : answer["refused"]) {
@@ -35,22 +54,67 @@ Action declare_list(CLI::App& options) {
   return [=] { return client->list("/api/v1/streams?find=" + http::percent_encoded(*sought), print_streams); };
 }
 
+/// A patch that followed at once would begin with a gap, since a feed is timed before it is sent.
+void await_feed(ControllerClient& client, const std::string& stream) {
+  constexpr int kLooks = 30;
+  Json feed;
+  for (int look = 0; look < kLooks && (feed.is_null() || feed["state"] != "playing"); ++look) {
+    std::this_thread::sleep_for(100ms);
+    Result<Json> listed = client.get("/api/v1/streams?find=" + http::percent_encoded(stream));
+    if (!listed) return;
+    for (const Json& each : (*listed)["streams"]) {
+      if (each["name"] == stream && each.contains("feed")) feed = each["feed"];
+    }
+  }
+  if (!feed.is_null() && !client.wants_json()) fmt::print("{} is {}\n", stream, feed_text(feed));
+}
+
+struct AddArguments {
+  ControllerClient client;
+  show::NewStream stream;
+  std::string sdp_file;
+  std::string announced;
+  std::optional<double> buffer_ms;
+};
+
+Result<Exit> add_stream(AddArguments& arguments) {
+  auto& [client, stream, sdp_file, announced, buffer_ms] = arguments;
+  Json body{{"from", stream.from}, {"card_inputs", stream.card_inputs}, {"labels", stream.labels}};
+  if (stream.channels) body["channels"] = *stream.channels;
+  if (buffer_ms) body["buffer_ms"] = *buffer_ms;
+  if (!sdp_file.empty()) {
+    const Result<std::string> sdp = read_sdp_file(sdp_file, media::feed_sdp);
+    if (!sdp) return tl::unexpected(sdp.error());
+    body["sdp"] = *sdp;
+  } else if (!announced.empty()) {
+    const Result<std::string> sdp = client.fetch(sdp_path(announced) + "?announced=true");
+    if (!sdp) return tl::unexpected(sdp.error());
+    body["sdp"] = *sdp;
+  }
+  const Result<Exit> exit = client.change("PUT", "/api/v1/streams/" + http::percent_encoded(stream.name), body);
+  if (exit == Exit::ok && body.contains("sdp")) await_feed(client, stream.name);
+  return exit;
+}
+
 Action declare_add(CLI::App& options) {
-  auto client = std::make_shared<ControllerClient>();
-  auto stream = std::make_shared<show::NewStream>();
-  options.add_option("NAME", stream->name, "Of the new audio stream")->required();
-  options.add_option("--from", stream->from, "The device that sends it")->type_name("DEVICE")->required();
-  options.add_option("--channels", stream->channels, "How many it has")->capture_default_str();
-  options.add_option("--card-inputs", stream->card_inputs, "Those of the device's card that feed it, such as 7-8");
-  options.add_option("--label", stream->labels, "Of its next channel")->allow_extra_args(false);
-  client->declare_change_of_show(options);
-  return [=] {
-    return client->change("PUT", "/api/v1/streams/" + http::percent_encoded(stream->name),
-                          {{"from", stream->from},
-                           {"channels", stream->channels},
-                           {"card_inputs", stream->card_inputs},
-                           {"labels", stream->labels}});
-  };
+  auto arguments = std::make_shared<AddArguments>();
+  show::NewStream& stream = arguments->stream;
+  options.add_option("NAME", stream.name, "Of the new audio stream")->required();
+  options.add_option("--from", stream.from, "The device that sends it")->type_name("DEVICE")->required();
+  options.add_option("--channels", stream.channels, "How many it has: 2, or as many as its feed");
+  auto* inputs =
+      options.add_option("--card-inputs", stream.card_inputs, "Those of the device's card that feed it, such as 7-8");
+  auto* file = options.add_option("--sdp", arguments->sdp_file, "It resamples the feed that this file describes")
+                   ->type_name("FILE")
+                   ->excludes(inputs);
+  options.add_option("--sap", arguments->announced, "It resamples this feed, which `stream list` shows")
+      ->type_name("FEED")
+      ->excludes(inputs, file);
+  options.add_option("--buffer-ms", arguments->buffer_ms,
+                     "The delay that holds the feed's jitter: 10, or more if needed");
+  options.add_option("--label", stream.labels, "Of its next channel")->allow_extra_args(false);
+  arguments->client.declare_change_of_show(options);
+  return [arguments] { return add_stream(*arguments); };
 }
 
 Action declare_remove(CLI::App& options) {
@@ -94,15 +158,25 @@ Action declare_sdp(CLI::App& options) {
 
 }  // namespace
 
+Result<std::string> read_sdp_file(const std::string& file, Result<std::string> (*rewrite)(std::string_view)) {
+  std::ifstream in(file);
+  std::string text(wire::kLongestSdp + 1, '\0');
+  text.resize(static_cast<std::size_t>(in.read(text.data(), std::ssize(text)).gcount()));
+  if (!in.is_open() || in.bad()) return fail("cannot read {}", file);
+  return rewrite(text).map_error([&](const Error& error) { return Error{fmt::format("{}: {}", file, error.message)}; });
+}
+
 std::string sdp_path(const std::string& stream) {
   return fmt::format("/api/v1/streams/{}/sdp", http::percent_encoded(stream));
 }
 
 Action declare_stream(CLI::App& options) {
-  return declare_commands(options, {{"list", "Show the show's streams, and those announced by SAP", declare_list},
-                                    {"add", "Add an audio stream to the running show, as for a guest", declare_add},
-                                    {"remove", "Take a stream out of the running show", declare_remove},
-                                    {"sdp", "Print a stream's SDP, for other gear to play it", declare_sdp}});
+  return declare_commands(
+      options,
+      {{"list", "Show the show's streams, and those announced by SAP", declare_list},
+       {"add", "Add an audio stream to the running show: a guest's, or a feed from another clock", declare_add},
+       {"remove", "Take a stream out of the running show", declare_remove},
+       {"sdp", "Print a stream's SDP, for other gear to play it", declare_sdp}});
 }
 
 }  // namespace corvane::cli

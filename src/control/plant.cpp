@@ -94,6 +94,7 @@ void Plant::follow(Plant next) {
   latency = next.latency;
   packet_time = next.packet_time;
   skew_window = next.skew_window;
+  has_own_time = next.has_own_time;
   foreign.merge(next.foreign);
 }
 

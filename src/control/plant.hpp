@@ -39,6 +39,7 @@ struct Plant {
     std::optional<Duration> latency{};      ///< in place of the plant's
     std::optional<Duration> skew_window{};  ///< likewise
     FilePatching file_patching = FilePatching::changes;
+    std::vector<StreamId> taken_in{};  ///< the foreign streams that it resamples
   };
 
   struct Stream {
@@ -67,6 +68,9 @@ struct Plant {
   Duration latency = 1s;
   Duration packet_time{};
   Duration skew_window{};
+
+  /// No other plant can be on its time by chance, as it elects its own grandmaster, which follows no reference.
+  bool has_own_time = false;
 
   /// The foreign streams that requests and tables have named. An id is a digest of all that is said of its stream, so
   /// this is only a memo: no controller can disagree with another or with a disk, and nothing here needs saving.

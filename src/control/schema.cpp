@@ -46,6 +46,7 @@ struct mapping::Schema<media::Gap> {
   }
 };
 CORVANE_FIELDS(InputReading, stream, peaks);
+CORVANE_FIELDS(media::FeedStatus, stream, state, drift, buffer, is_whole);
 CORVANE_FIELDS(LineCheck, tones, silent, clipping, short_of_a_card);
 CORVANE_FIELDS(media::Thumbnail, width, height, pixels);
 CORVANE_FIELDS(media::Reading, output, peaks, picture);
@@ -86,7 +87,7 @@ CORVANE_FIELDS(timing::Settings, identity, role, priority1, priority2, has_refer
                added_voters, voter_list, replacement, replaced_seats, grandmaster, grandmasters, is_from_file,
                is_catching_up, shows_copies, has_devices, pledgers, stamp_noise, profile);
 CORVANE_FIELDS(ShowId, uid, version, digest);
-CORVANE_FIELDS(Input, source, wav, wav_name, card_inputs, labels);
+CORVANE_FIELDS(Input, source, wav, wav_name, card_inputs, labels, feed, skew_window);
 CORVANE_FIELDS(FileRoute, name, route, backup_name);
 CORVANE_FIELDS(media::CatchUpLimits, safe_percent, most_percent);
 CORVANE_FIELDS(NodeSettings, transport, show, show_name, uid, name, has_controller, timing, latency, mute_when_unlocked,
@@ -107,7 +108,7 @@ CORVANE_FIELDS(Status, echo, device, sequence, session, time, disk_trouble, conf
                incidents, show, saved_show, show_switch, not_understood, differing_copies, catch_up, open_gaps,
                held_mutes, patches_by_output);
 CORVANE_FIELDS(StatusReport, life, sequence, clock, calendar_error, ports, readings, keys, last_order, reference,
-               software_stamps, saved_settings, echo, inputs, build, card);
+               software_stamps, saved_settings, echo, inputs, build, card, feeds);
 CORVANE_FIELDS(Order, id, button, port, life, sequence);
 CORVANE_FIELDS(KeyUpdate, encrypted, oldest, life);
 CORVANE_CHOICES(Message, poll, status, status_report, glance, key_update, order, beacon, switch_settings, show_report,

@@ -9,6 +9,7 @@
 #include "base/ids.hpp"
 #include "base/time.hpp"
 #include "control/keyring.hpp"
+#include "media/foreign_feed.hpp"
 #include "media/meter.hpp"
 #include "timing/port_fault.hpp"
 #include "timing/status.hpp"
@@ -66,6 +67,7 @@ struct StatusReport {
   std::vector<InputReading> inputs{};   ///< only for a while after a Glance
   std::string build{};                  ///< see platform::Platform
   std::string card{};                   ///< see platform::Converters
+  std::vector<media::FeedStatus> feeds{};
 };
 
 /// From a controller to a device: somebody is looking at its meters.

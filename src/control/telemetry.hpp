@@ -83,7 +83,8 @@ struct LineCheck {
   bool operator==(const LineCheck&) const = default;
 };
 
-inline constexpr char kOffTime[] = " arrives, but its sender's clock is off show time";
+inline constexpr char kOffTime[] =
+    " arrives, but its sender's clock is off show time; audio can be taken in with `corvane stream add --sdp`";
 
 struct Health {
   timing::ClockStatus clock;

@@ -85,6 +85,13 @@ bool makes_sense(const media::Stream& stream) {
   return std::holds_alternative<media::AudioFormat>(stream.format) ? bits == 16 || bits == 24 : bits == 8 || bits == 10;
 }
 
+bool makes_sense(const media::ForeignFeed& feed) {
+  const Duration buffer = feed.buffer.value_or(media::kShortestFeedBuffer);
+  return buffer >= media::kShortestFeedBuffer && buffer <= media::kLongestFeedBuffer && media::feed_source(feed.sdp);
+}
+
+bool makes_sense(media::FeedState state) { return state <= media::FeedState::playing; }
+
 bool makes_sense(const media::Thumbnail& picture) {
   return picture.pixels.empty() || picture.pixels.size() == 3u * picture.width * picture.height;
 }
@@ -102,7 +109,9 @@ bool makes_sense(Setting setting) { return setting <= Setting::restore_ends; }
 
 bool makes_sense(const NodeSettings& settings) {
   const timing::Settings& timing = settings.timing;
-  const auto is_own = [](const Input& input) { return !input.source.stream.dialect; };
+  const auto is_own = [](const Input& input) {
+    return !input.source.stream.dialect && (!input.feed || media::can_carry(input.source.stream, *input.feed));
+  };
   const std::int8_t log_announce = timing.profile.log_announce();
   if (log_announce < timing::kLogInterval || log_announce > timing::kLongestLogAnnounceInterval) return false;
   const auto [shortest, longest] = std::minmax(

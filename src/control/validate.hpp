@@ -29,6 +29,8 @@ bool makes_sense(const media::Gap& gap);
 
 // These size buffers, and index them.
 bool makes_sense(const media::Stream& stream);
+bool makes_sense(const media::ForeignFeed& feed);
+bool makes_sense(media::FeedState state);
 bool makes_sense(const media::Thumbnail& picture);
 bool makes_sense(const Feed& feed);
 bool makes_sense(const NodeSettings& settings);

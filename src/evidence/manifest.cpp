@@ -35,12 +35,15 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Link, name, network, upper, lower, asymmetry,
 
 static void to_json(nlohmann::json& out, const Stream& stream) {
   out = {{"name", stream.name}, {"sender", stream.sender}, {"format", stream.media.format}};
+  if (stream.feed) out["sdp"] = stream.feed->sdp;
 }
 
 static void from_json(const nlohmann::json& in, Stream& stream) {
   in.at("name").get_to(stream.name);
   in.at("sender").get_to(stream.sender);
   in.at("format").get_to(stream.media.format);
+  if (in.contains("sdp")) stream.feed = {in["sdp"].get<std::string>()};
+  if (stream.feed && !media::can_carry(stream.media, *stream.feed)) throw std::range_error("a stream has a false feed");
 }
 
 static void to_json(nlohmann::json& out, const Route& route) {

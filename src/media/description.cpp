@@ -183,6 +183,17 @@ bool tells_of(const Stream& foreign, const Stream& own, std::uint32_t plant) {
   return (foreign.uid == own.uid && foreign.sender == plant) || (names_its_source && is_in_format_of(foreign, own));
 }
 
+Result<> check_same_plant(const Stream& foreign, std::uint32_t plant) {
+  if (!is_of_another_plant(foreign, plant) || !foreign.is_foreign_on_show_time()) return {};
+  return fail("that SDP is another show's, whose clock drifts from ours; {}", advice_on_other_clock(foreign.format));
+}
+
+std::string advice_on_other_clock(const Format& format) {
+  if (std::holds_alternative<VideoFormat>(format))
+    return "delete the SDP's `a=mediaclk` lines, to play it by its own clock";
+  return fmt::format("take it in with {}, and patch that stream", wire::kTakeInCommand);
+}
+
 std::string describe_clash(const Stream& foreign, const Stream& own, std::string_view name, std::uint32_t plant) {
   if (is_of_another_plant(foreign, plant))
     return fmt::format(

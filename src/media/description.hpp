@@ -47,6 +47,12 @@ bool would_receive(const PerLeg<Flow>& flows, const Stream& own);
 /// a session counts only with the number of this `plant`, and nothing counts with another's.
 bool tells_of(const Stream& foreign, const Stream& own, std::uint32_t plant);
 
+/// For a `plant` whose time is its own: it fails if `foreign` is stamped by the clock of another plant.
+Result<> check_same_plant(const Stream& foreign, std::uint32_t plant);
+
+/// For people: what to do with a stream that follows another clock.
+std::string advice_on_other_clock(const Format& format);
+
 /// For people: why `foreign`, which has a group of the stream `own` of that `name`, cannot be routed.
 std::string describe_clash(const Stream& foreign, const Stream& own, std::string_view name, std::uint32_t plant);
 

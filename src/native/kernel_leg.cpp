@@ -113,6 +113,19 @@ void KernelLeg::set_source_ports(const std::vector<platform::MediaThread::Source
   attend_lanes();
 }
 
+void KernelLeg::set_unicast_ports(const std::vector<std::uint16_t>& ports) {
+  for (const std::uint16_t old : std::exchange(unicast_ports_, ports)) {
+    const auto sends_from_it = [&](const auto& it) { return it.first == old || it.second == old; };
+    if (!is_for_a_lane({old, address()}) && std::ranges::none_of(source_ports_, sends_from_it))
+      sockets_.erase({old, address()});
+  }
+  are_lanes_stale_ = true;
+}
+
+bool KernelLeg::is_for_a_lane(SocketName name) const {
+  return name.second != wire::Ipv4{} && std::ranges::count(unicast_ports_, name.first) > 0;
+}
+
 void KernelLeg::tick() {
   joins_.tick();
   has_answered_ = false;
@@ -138,7 +151,7 @@ void KernelLeg::attend_lanes() {
 
 void KernelLeg::publish_to_lanes() {
   hear_lanes();
-  stream_joins_ = std::make_shared<StreamJoins>(joins_);
+  stream_joins_ = std::make_shared<StreamJoins>(joins_, unicast_ports_);
   const std::vector<StreamJoins::Join>& streams = stream_joins_->list();
   const wire::Ipv4 address = interface_.address();
   KernelMediaLeg::Links links{address, counters_.carrier, stream_joins_};
@@ -165,6 +178,11 @@ void KernelLeg::publish_to_lanes() {
     links.receivers.clear();
     for (const auto& [port, socket] : lane.receivers) {
       if (socket) links.receivers.push_back(socket);
+    }
+    // The kernel gives a unicast datagram to one socket only, so the standby gets none.
+    for (const std::uint16_t port : std::set(unicast_ports_.begin(), unicast_ports_.end())) {
+      if (&lane != &lanes_.front() || address == wire::Ipv4{}) break;
+      if (const SharedSocket& socket = socket_for({port, address})) links.receivers.push_back(socket);
     }
     lane.leg->publish(links);
     lane.wake->raise();
@@ -362,7 +380,8 @@ TrueTime KernelLeg::watch(std::vector<pollfd>& watched, Sleep sleep) {
   const bool is_resting = sleep == Sleep::through_all_messages;
   unwatched_.clear();
   for (const auto& [name, socket] : sockets_) {
-    if (socket) (is_resting ? unwatched_ : watched).push_back({.fd = socket->number(), .events = POLLIN});
+    if (socket && !is_for_a_lane(name))
+      (is_resting ? unwatched_ : watched).push_back({.fd = socket->number(), .events = POLLIN});
   }
   return TrueTime::never();
 }

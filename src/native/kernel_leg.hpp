@@ -42,6 +42,7 @@ class KernelLeg final : public NetworkLeg {
   void prepare_media(std::size_t outputs, Duration latency) override;
   void make_room_for(std::size_t packets) override;
   void set_source_ports(const std::vector<platform::MediaThread::SourcePort>& ports) override;
+  void set_unicast_ports(const std::vector<std::uint16_t>& ports) override;
 
   TrueTime watch(std::vector<pollfd>& watched, Sleep sleep) override;
   void collect(std::span<const pollfd> polled, Turn& turn) override;
@@ -113,6 +114,7 @@ class KernelLeg final : public NetworkLeg {
   void report_full_rings();
   const SharedSocket& socket_for(SocketName name);
   SharedSocket open_socket(SocketName name);
+  bool is_for_a_lane(SocketName name) const;
   void publish_to_lanes();
   void hear_lanes();
   void look_at_outgoing(bool looks);
@@ -136,6 +138,7 @@ class KernelLeg final : public NetworkLeg {
   bool are_lanes_stale_ = false;
   bool looks_at_outgoing_ = true;
   std::map<std::uint16_t, std::uint16_t> source_ports_;  ///< and the fallback of each
+  std::vector<std::uint16_t> unicast_ports_;
   std::shared_ptr<const FrameSocket> frames_;
   std::vector<std::uint32_t> local_groups_;
   std::shared_ptr<const StreamJoins> stream_joins_ = std::make_shared<StreamJoins>();

@@ -54,6 +54,9 @@ class MediaLane final : public platform::MediaThread,
   void set_source_ports(std::vector<SourcePort> ports) override {
     for (const Leg leg : kLegs) network_.leg(leg).set_source_ports(ports);
   }
+  void set_unicast_ports(const std::vector<std::uint16_t>& ports) override {
+    for (const Leg leg : kLegs) network_.leg(leg).set_unicast_ports(ports);
+  }
 
   /// What the converters run on.
   void set_sample_clock(const std::optional<Timeline>& count, Duration renumbering) {

@@ -177,7 +177,8 @@ LocalTime MemoryLeg::end_turn(LocalTime now) {
 
 void MemoryLeg::publish_to_lanes() {
   if (lanes_.empty()) return;
-  const MemoryMediaLeg::Links links{plug_.link(), address(), std::make_shared<StreamJoins>(stack_.joins())};
+  const MemoryMediaLeg::Links links{plug_.link(), address(),
+                                    std::make_shared<StreamJoins>(stack_.joins(), unicast_ports_)};
   for (const Lane& lane : lanes_) {
     lane.leg->publish(links);
     lane.wake->raise();

@@ -29,6 +29,9 @@ class MemoryLeg final : public NetworkLeg, private platform::Ports {
   void prefer_address(wire::Ipv4 address) override;
 
   MediaLeg& add_lane(WakeEvent& wake) override;
+  void set_unicast_ports(const std::vector<std::uint16_t>& ports) override {
+    are_lanes_stale_ |= std::exchange(unicast_ports_, ports) != ports;
+  }
 
   TrueTime watch(std::vector<pollfd>& watched, Sleep sleep) override;
   void collect(std::span<const pollfd> polled, Turn& turn) override;
@@ -68,6 +71,7 @@ class MemoryLeg final : public NetworkLeg, private platform::Ports {
   wire::Ipv4 fixed_address_;
   std::vector<Lane> lanes_;
   std::vector<Departure> departures_;
+  std::vector<std::uint16_t> unicast_ports_;
   bool are_lanes_stale_ = false;
   bool has_sent_ = false;         ///< since the bell was last rung
   bool has_left_frames_ = false;  ///< that were due, in the last collect()

@@ -28,7 +28,7 @@ void silence(ports::Bell& bell, std::span<const pollfd> polled) {
 
 TrueTime MemoryMediaLeg::watch(std::vector<pollfd>& watched) {
   ports::MemoryLink* link = links_.get().link.get();
-  if (link == nullptr || links_.get().joins->list().empty()) return TrueTime::never();
+  if (link == nullptr || links_.get().joins->is_empty()) return TrueTime::never();
   watched.push_back(link->media_bell().to_watch());
   link->media_bell().arm();
   has_armed_bell_ = true;

@@ -58,6 +58,7 @@ class NetworkLeg {
 
   virtual void make_room_for(std::size_t /*packets*/) {}
   virtual void set_source_ports(const std::vector<platform::MediaThread::SourcePort>& /*ports*/) {}
+  virtual void set_unicast_ports(const std::vector<std::uint16_t>& ports) = 0;
 
   // A turn, in this order.
 

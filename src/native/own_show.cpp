@@ -84,8 +84,9 @@ OwnShow own_show(const assembly::Boot& boot, const std::optional<control::NodeSe
     stream.wav = first_found(places_of(input, boot.folder));
     stream.card_inputs = input.card_inputs;
     stream.labels = {input.labels};
+    stream.feed = input.feed;
     const auto* audio = std::get_if<media::AudioFormat>(&input.source.stream.format);
-    while (audio && input.wav.empty() && stream.card_inputs.size() < audio->channels)
+    while (audio && input.is_from_converter() && stream.card_inputs.size() < audio->channels)
       stream.card_inputs.push_back(in_order++);
   }
   return own;

@@ -136,7 +136,7 @@ bool ProgramInput::is_fed(media::SampleTime now) const { return written_until_ >
 void ProgramInputs::follow(const std::vector<control::Input>& inputs) {
   std::map<std::size_t, std::string> wanted;  // names, by the number of their input
   for (const control::Input& input : inputs) {
-    if (!input.wav.empty()) continue;
+    if (!input.is_from_converter()) continue;
     const auto all = inputs_.all();
     const auto known =
         std::ranges::find_if(all, [&](const auto& it) { return is_same(it->source().stream, input.source.stream); });

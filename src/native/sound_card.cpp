@@ -52,7 +52,8 @@ Result<std::unique_ptr<SoundCard>> SoundCard::open(const show::Show& show, NodeI
       inputs.push_back({.source = {stream.name, stream.media},
                         .wav = stream.wav,
                         .card_inputs = card_inputs[each],
-                        .labels = stream.labels.texts});
+                        .labels = stream.labels.texts,
+                        .feed = stream.feed});
   }
   const WantedPorts wanted = card->assign(inputs, show.nodes[node].outputs, show.nodes[node].labels.texts);
   const Result<> started = card->start_driver(wanted, must_start ? std::nullopt : std::optional(card->latency_));
@@ -110,10 +111,12 @@ WantedPorts SoundCard::assign(const std::vector<control::Input>& inputs, std::si
   feeds_ = {};
   reports_with_time_ = 0;
   std::vector<InputPorts::Stream> streams;
-  for (const auto& [source, wav, wav_name, card_inputs, labels] : inputs) {
+  for (const control::Input& input : inputs) {
+    const control::Source& source = input.source;
     const auto* format = std::get_if<media::AudioFormat>(&source.stream.format);
-    if (!wav.empty()) feeds_.files.insert(source.stream.uid);
-    if (format && wav.empty()) streams.push_back({source.stream.uid, source.name, format->channels, card_inputs});
+    if (!input.is_from_converter()) feeds_.files.insert(source.stream.uid);
+    if (format && input.is_from_converter())
+      streams.push_back({source.stream.uid, source.name, format->channels, input.card_inputs});
   }
   std::vector<std::vector<std::size_t>> assigned = input_ports_.assign(streams, is_from_file_);
   for (std::size_t each = 0; each < streams.size(); ++each)

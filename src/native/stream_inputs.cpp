@@ -83,6 +83,7 @@ void InputFiles::follow(const control::NodeSettings& settings) {
     const auto* audio = std::get_if<media::AudioFormat>(&input.source.stream.format);
     const std::uint32_t ssrc = media::ssrc_of(input.source.stream);
     files_.sent.insert(ssrc);
+    if (input.feed) continue;
     if (!input.wav.empty()) files_.with_wav.insert(ssrc);
     std::vector<std::filesystem::path> places = places_of(input, folder_);
     const bool is_as_at_start =

@@ -6,7 +6,8 @@
 
 namespace corvane::native {
 
-StreamJoins::StreamJoins(const platform::Joins& all) {
+StreamJoins::StreamJoins(const platform::Joins& all, std::vector<std::uint16_t> unicast_ports)
+    : unicast_ports_(std::move(unicast_ports)) {
   all.for_each([this](wire::Endpoint group, wire::Ipv4 source) {
     if (wire::is_stream(group)) joins_.push_back({group, source});
   });
@@ -37,7 +38,7 @@ bool StreamJoins::cover(const wire::Datagram& datagram, wire::Ipv4 own_address) 
   }
   if (found != nullptr && !found->heard.load(std::memory_order_relaxed))
     found->heard.store(true, std::memory_order_relaxed);
-  return found != nullptr;
+  return found != nullptr || (group == own_address && std::ranges::count(unicast_ports_, port) > 0);
 }
 
 }  // namespace corvane::native

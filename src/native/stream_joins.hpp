@@ -19,10 +19,11 @@ class StreamJoins {
 
   StreamJoins() = default;
 
-  /// Takes those of `all` that are streams.
-  explicit StreamJoins(const platform::Joins& all);
+  /// Takes those of `all` that are streams, and what is sent to the leg's own address on `unicast_ports`.
+  explicit StreamJoins(const platform::Joins& all, std::vector<std::uint16_t> unicast_ports = {});
 
   const std::vector<Join>& list() const { return joins_; }
+  bool is_empty() const { return joins_.empty() && unicast_ports_.empty(); }
 
   /// For a lane. See platform::Joins::cover().
   bool cover(const wire::Datagram& datagram, wire::Ipv4 own_address) const;
@@ -54,6 +55,7 @@ class StreamJoins {
 
   std::vector<Join> joins_;
   std::vector<Slot> slots_ = std::vector<Slot>(1);  ///< a power of two, and half empty or more
+  std::vector<std::uint16_t> unicast_ports_;
 };
 
 }  // namespace corvane::native

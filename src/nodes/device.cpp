@@ -66,6 +66,7 @@ void Device::shut_down() {
   if (platform_.media_thread) platform_.media_thread->stop();
   if (keeper_) keeper_->end_tones();
   receiver_.leave_all();
+  feeds_.follow({});
   announcer_.withdraw_all();
 }
 
@@ -111,13 +112,15 @@ void Device::reconfigure(const DeviceConfig& config) {
 }
 
 void Device::set_senders(const DeviceConfig& config) {
+  feeds_.follow(config.feeds);
   std::vector<MediaEngine::Sending> senders;
   for (const media::Stream& stream : config.streams) {
     const auto goes_on =
         std::ranges::find(senders_, media::ssrc_of(stream) ^ stream.ssrc_salt,
                           [](const MediaEngine::Sending& it) { return it.sender.packetiser().ssrc(); });
-    auto& [sender, port, dscp] =
+    auto& [sender, port, dscp, feed] =
         senders.emplace_back(goes_on == senders_.end() ? MediaEngine::Sending{{stream, config.latency}} : *goes_on);
+    feed = feeds_.input_of(stream.uid);
     sender.reconfigure(stream, config.show_version == 0);
     dscp = sender.packetiser().cadence().is_video() ? network_.marks().video : network_.marks().audio;
   }
@@ -134,7 +137,7 @@ void Device::publish_senders() {
   const media::LatencyTracker& tracker = receiver_.latency_tracker();
   const Duration of_show = tracker.of_device() ? tracker.best().latency : receiver_.latency();
   std::vector<platform::MediaThread::SourcePort> ports;
-  for (auto& [sender, port, dscp] : senders_) {
+  for (auto& [sender, port, dscp, feed] : senders_) {
     sender.set_latency(of_show, tracker.own(), has_controller_, platform_.keys.ring().plant_id, own_latencies_);
     for (const Leg leg : kLegs) {
       const std::uint16_t groups = sender.stream().flows[leg].group.port;
@@ -153,7 +156,7 @@ bool Device::follow_keys() {
   const control::Keyring& ring = platform_.keys.ring();
   const media::TagKeys tag_keys = packet_tag_keys(ring);
   receiver_.set_tag_keys(tag_keys);
-  for (auto& [sender, port, dscp] : senders_) {
+  for (auto& [sender, port, dscp, feed] : senders_) {
     sender.set_tag_keys(tag_keys);
     sender.set_tags(source_tags(ring, sender.stream(), state.addresses));
     port.reset();
@@ -296,6 +299,7 @@ LocalTime Device::run_herald() {
   keeper_->hear(bulletin.readings);
   if (!metered_until_) bulletin.readings.clear();
   engine_.take_input_readings(bulletin.inputs);
+  bulletin.feeds = feeds_.statuses();
   bulletin.card = platform_.converters.card();
   status_reporter_->send(metered_until_ ? kMeterInterval : control::kStatusReportInterval);
   return status_reporter_->due();
@@ -389,6 +393,7 @@ void Device::make_room() {
         platform::packets_to_hold(cadence.packets_per_second(), receiver_.latency()) + cadence.packets_per_frame() - 1;
   };
   receiver_.for_each_stream(add);
+  feeds_.for_each_source(add);
   for (const MediaEngine::Sending& each : senders_) add(each.sender.stream());
   platform_.media_thread->make_room_for(packets);
 }

@@ -6,6 +6,7 @@
 
 #include "nodes/announcer.hpp"
 #include "nodes/failover_store.hpp"
+#include "nodes/feed_inputs.hpp"
 #include "nodes/latest_state_check.hpp"
 #include "nodes/media_engine.hpp"
 #include "nodes/missed_latency.hpp"
@@ -35,6 +36,7 @@ struct DeviceConfig {
   ChannelLabels labels{};  ///< of the announced streams
   Uid show = 0;
   bool sends_files = false;
+  FeedConfigs feeds{};
 };
 
 /// This is its control side, which tells a MediaEngine what to do. It sends and plays nothing until it has show time.
@@ -137,6 +139,7 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   Duration room_made_for_{};     ///< the latency in force at the last make_room()
   std::uint64_t gaps_lost_ = 0;  ///< of the engine's findings, as last taken
   std::uint64_t differing_copies_ = 0;
+  FeedInputs feeds_{network_, platform_.media_thread};
   MediaEngine engine_;
   media::Receiver& receiver_;
   MissedLatency missed_latency_{uid_, receiver_};

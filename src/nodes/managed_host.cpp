@@ -193,6 +193,7 @@ DeviceConfig ManagedHost::device_config(const control::NodeSettings& settings) c
   config.latency_change = settings.latency_change;
   for (const control::Input& input : settings.inputs) {
     config.streams.push_back(input.source.stream);
+    if (input.feed) config.feeds[input.source.stream.uid] = {*input.feed, input.skew_window};
     if (announces_) config.announced.push_back(input.source);
     if (announces_ && !input.labels.empty()) config.labels[input.source.stream.uid] = input.labels;
   }

@@ -14,6 +14,9 @@ constexpr Duration kShortestSleep = 100ns;
 /// Between looks for a source that is missing.
 constexpr Duration kSourceWait = 20ms;
 
+/// Between looks for a feed's packet that is late. Its arrival brings a turn too, unless the lane is resting.
+constexpr Duration kFeedWait = 1ms;
+
 /// A sound card delivers a period at once, and then wakes the engine. This much of it is sent straight away, and the
 /// rest of a longer period at its own pace, so that no switch gets a long burst.
 constexpr Duration kCardBurst = 2ms;
@@ -54,6 +57,7 @@ void MediaEngine::set_senders(const std::vector<Sending>& described) {
   auto before = std::exchange(senders_by_ssrc_, {});
   std::vector<std::shared_ptr<Running>> senders;
   std::vector<StandbyEngine::Stream> standbys;
+  std::vector<std::shared_ptr<media::FeedInput>> feeds;
   input_meters_.clear();
   for (const Sending& each : described) {
     const std::uint32_t ssrc = each.sender.packetiser().ssrc();
@@ -61,21 +65,27 @@ void MediaEngine::set_senders(const std::vector<Sending>& described) {
     const media::Stream& stream = each.sender.stream();
     const auto* audio = std::get_if<media::AudioFormat>(&stream.format);
     if (running) {
-      steps_.add([&own = running->sending, each] {
+      steps_.add([&own = running->sending, each = each]() mutable {
         own.sender.follow(each.sender);
         own.port = each.port;
         own.dscp = each.dscp;
+        own.feed.swap(each.feed);
       });
     } else {
       running = std::make_shared<Running>(Running{each, standby_ ? std::make_shared<SentPackets>() : nullptr});
       if (audio) running->meter = std::make_shared<media::Meter>(media::Route{stream, 0, audio->channels});
     }
+    if (each.feed) feeds.push_back(each.feed);
     if (audio) input_meters_[stream.uid] = running->meter;
     senders.push_back(senders_by_ssrc_[ssrc] = running);
     if (standby_) standbys.emplace_back(Running{each, running->progress}).sending.sender.pass_over(0, 0);
   }
-  steps_.add([this, senders = std::move(senders)]() mutable { senders_.swap(senders); });
+  steps_.add([this, senders = std::move(senders), feeds]() mutable {
+    senders_.swap(senders);
+    feeds_.swap(feeds);
+  });
   if (standby_) {
+    standby_->set_feeds(std::move(feeds));
     standby_->set_senders(std::move(standbys));
     standby_->set_latency(receiver_.latency());
   }
@@ -106,9 +116,19 @@ void MediaEngine::begin_turn(LocalTime now) {
 void MediaEngine::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
   waited_ = player_.clock().local_now() - arrived;
   const media::Verdict verdict = player_.on_datagram(leg, datagram, arrived);
-  if (verdict == media::Verdict::taken) return;
+  if ((!feeds_.empty() && is_of_a_feed(leg, datagram, arrived)) || verdict == media::Verdict::taken) return;
   reporter_.discarded(
       port_of(leg), verdict == media::Verdict::malformed ? platform::Discard::malformed : platform::Discard::unwanted);
+}
+
+bool MediaEngine::is_of_a_feed(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
+  bool is_taken = false;
+  for (const auto& feed : feeds_) {
+    if (!feed->take(leg, datagram, arrived, player_.clock())) continue;
+    is_taken = true;
+    least_margin_ = std::min(least_margin_, feed->range().least);
+  }
+  return is_taken;
 }
 
 LocalTime MediaEngine::run() {
@@ -117,6 +137,7 @@ LocalTime MediaEngine::run() {
   const media::MediaClock& clock = player_.clock();
   ShowTime due = ShowTime::never();
   if (clock.is_set()) {
+    for (const auto& feed : feeds_) feed->advance(clock.now());
     for (const auto& running : senders_) {
       due = std::min(due, send_due(*running, clock.now()));
       batch_.end_period();
@@ -171,6 +192,12 @@ ShowTime MediaEngine::send_due(Running& running, ShowTime now) {
     media::Meter* meter = meters_inputs_.get() ? running.meter.get() : nullptr;
     if (batch_.send(running.sending, *packet, sender.tell(player_.clock().renumbering()), meter)) {
       sender.sent();
+    } else if (const auto& feed = running.sending.feed) {
+      const auto content =
+          feed->content_of(sender.packetiser().cadence(), *packet, now, sender.latencies().shortest / 4);
+      if (content == media::FeedInput::Content::ready) return sender.next_time();
+      if (content == media::FeedInput::Content::awaited) return now + kFeedWait;
+      sender.leave_out();
     } else if (converters_.has_lost_capture()) {
       sender.leave_out();
     } else {

@@ -65,6 +65,7 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
   using Running = StandbyEngine::Stream;  ///< with no `progress` unless there is a standby
 
   void publish();
+  bool is_of_a_feed(Leg leg, const wire::Datagram& datagram, LocalTime arrived);
   ShowTime send_due(Running& running, ShowTime now);
 
   media::HandOver play(media::Block block) override;
@@ -96,7 +97,7 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
   }
 
   platform::MediaPlatform& platform_;
-  SendBatch batch_{platform_};
+  SendBatch batch_{platform_, media::FeedInput::Lane::first};
   platform::Converters& converters_;
   platform::Reporter& reporter_;
   Relaxed<bool> mutes_when_unlocked_;
@@ -106,6 +107,7 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
   Duration waited_{};          ///< by the present packet, since it arrived
   Duration least_margin_ = Duration::max();
   std::vector<std::shared_ptr<Running>> senders_;
+  std::vector<std::shared_ptr<media::FeedInput>> feeds_;  ///< of those senders
   SourceKeys source_keys_;
   StepQueue steps_;
   media::Receiver receiver_;

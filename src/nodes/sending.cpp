@@ -10,7 +10,11 @@ bool SendBatch::send(const Sending& sending, media::PacketNumber packet, const m
     pass_on();
   const MutableBytes buffer = buffers_[captured_.size()];
   const media::Packetiser::Blank blank = sender.packetiser().begin(packet, buffer, renumbering, sender.info());
-  if (!platform_.converters().capture(sender.stream(), packet, blank.content)) return false;
+  if (sending.feed && !sending.feed->read(lane_, sender.packetiser().cadence().stamp(packet), blank.content))
+    return false;
+  // The converters record the capture of a feed too.
+  if (!platform_.converters().capture(sender.stream(), packet, sending.feed ? MutableBytes{} : blank.content))
+    return false;
   if (meter != nullptr) [[unlikely]]
     meter->measure_input(blank.content);
   senders_[captured_.size()] = &sending;

@@ -8,6 +8,7 @@
 
 #include "base/relaxed.hpp"
 #include "base/shared.hpp"
+#include "media/feed_input.hpp"
 #include "media/meter.hpp"
 #include "media/sender.hpp"
 #include "platform/media_thread.hpp"
@@ -18,6 +19,7 @@ struct Sending {
   media::Sender sender;
   std::optional<std::uint16_t> port{};  ///< that it sends from, if not its group's
   std::uint8_t dscp = 0;
+  std::shared_ptr<media::FeedInput> feed{};  ///< that gives its content, in place of the converters
 
   /// Whether it is a picture with more packets than a core could send one by one.
   bool goes_in_bursts() const {
@@ -37,7 +39,7 @@ using SendProgress = std::shared_ptr<SentPackets>;
 /// lane may stall while they wait. Safe in real time.
 class SendBatch {
  public:
-  explicit SendBatch(platform::MediaPlatform& platform) : platform_(platform) {}
+  SendBatch(platform::MediaPlatform& platform, media::FeedInput::Lane lane) : platform_(platform), lane_(lane) {}
 
   /// When a full batch last left. A lane that is this busy has not stalled, though its other streams are overdue.
   const Relaxed<ShowTime>& last_full() const { return last_full_; }
@@ -77,6 +79,7 @@ class SendBatch {
   void pass_on();
 
   platform::MediaPlatform& platform_;
+  media::FeedInput::Lane lane_;
   boost::container::static_vector<media::Untagged, media::kTagBatch> captured_;
   std::array<const Sending*, media::kTagBatch> senders_{};
   std::array<bool, media::kTagBatch> are_of_periods_{};

@@ -26,11 +26,12 @@ Duration StandbyEngine::interval() const {
 void StandbyEngine::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
   const bool is_overdue = player_.clock().local_now() - arrived > kOverdue + platform::longest_rest(latency_.get());
   has_covered_ |= player_.on_datagram(leg, datagram, arrived) && is_overdue;
+  for (const auto& feed : feeds_.get()) feed->take_as_standby(leg, datagram);
 }
 
 LocalTime StandbyEngine::run() {
   const media::MediaClock& clock = player_.clock();
-  streams_.update();
+  if (streams_.update()) feeds_.update();
   if (!clock.is_set() || (streams_.get().empty() && !player_.has_streams())) return LocalTime::never();
   // To send beside a first lane that is only busy would put the same packets on the cable twice.
   bool is_first_lane_busy = false;
@@ -65,7 +66,9 @@ void StandbyEngine::send_overdue(const Stream& stream, ShowTime now) {
   const ShowTime until = std::min(overdue - platform_.converters().capture_delay(sender.stream()),
                                   cadence.send_time(packet) + 2 * std::max<Duration>(interval(), 1ms));
   while (cadence.send_time(packet) <= until) {
-    if (!batch_.send(stream.sending, packet, renumbering) && !platform_.converters().has_lost_capture()) return;
+    if (!batch_.send(stream.sending, packet, renumbering) &&
+        (stream.sending.feed || !platform_.converters().has_lost_capture()))
+      return;
     has_covered_ = true;
     batch_.add(stream.progress, packet);
     packet = std::max(packet + 1, stream.progress->next.get());

@@ -31,6 +31,7 @@ class StandbyEngine final : public platform::MediaTask, private media::StandbyPl
 
   media::StandbyPlayer& player() { return player_; }
   void set_senders(std::vector<Stream> streams) { streams_.publish(std::move(streams)); }
+  void set_feeds(std::vector<std::shared_ptr<media::FeedInput>> feeds) { feeds_.publish(std::move(feeds)); }
   void set_latency(Duration latency) { latency_.set(latency); }
 
   /// How many times it has found the first lane overdue, and done its work. A long stall counts once.
@@ -42,7 +43,7 @@ class StandbyEngine final : public platform::MediaTask, private media::StandbyPl
   Duration interval() const;
 
   platform::MediaPlatform& platform_;
-  SendBatch batch_{platform_};
+  SendBatch batch_{platform_, media::FeedInput::Lane::standby};
   const Relaxed<ShowTime>& first_lane_sent_;
   const Relaxed<bool>& mutes_when_unlocked_;
   Relaxed<Duration> latency_;
@@ -51,6 +52,7 @@ class StandbyEngine final : public platform::MediaTask, private media::StandbyPl
   LocalTime takeover_ends_;
   media::StandbyPlayer player_;
   Published<std::vector<Stream>> streams_;
+  Published<std::vector<std::shared_ptr<media::FeedInput>>> feeds_;
 };
 
 }  // namespace corvane::nodes

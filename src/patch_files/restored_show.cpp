@@ -2,6 +2,7 @@
 
 #include "show/box_names.hpp"
 #include "show/card_inputs.hpp"
+#include "show/feeds.hpp"
 #include "show/identity.hpp"
 #include "show/labels.hpp"
 #include "show/revise.hpp"
@@ -72,7 +73,8 @@ ChangedStreams streams_with_other_sound(const Show& running, const Show& next) {
     const Stream& saved = next.streams[each];
     if (now.removed || saved.removed || !std::holds_alternative<media::AudioFormat>(now.media.format)) continue;
     const auto [old, other] = std::ranges::mismatch(before[each], after[each]);
-    if (now.sender != saved.sender || now.wav != saved.wav || (old != before[each].end() && other != after[each].end()))
+    if (now.sender != saved.sender || now.wav != saved.wav || source_text(now, {}) != source_text(saved, {}) ||
+        (old != before[each].end() && other != after[each].end()))
       changed[now.media.id] = now.sender;
   }
   return changed;

@@ -86,6 +86,9 @@ class MediaThread : public MediaPlatform {
 
   /// The UDP ports that the task will send from.
   virtual void set_source_ports(std::vector<SourcePort> ports) = 0;
+
+  /// What is sent to the device's own addresses on these UDP ports goes to the task.
+  virtual void set_unicast_ports(const std::vector<std::uint16_t>& /*ports*/) {}
 };
 
 }  // namespace corvane::platform

@@ -45,7 +45,8 @@ class MemoryPort : public Port {
   void send(Bytes frame, TrueTime at, platform::StampTag /*tag*/) final {
     if (!has_carrier()) return;
     const std::optional<wire::Datagram> datagram = wire::peek_udp(frame);
-    const bool is_media = datagram && wire::is_stream(datagram->destination);
+    const bool is_media =
+        datagram && (wire::is_stream(datagram->destination) || wire::is_unicast_stream(datagram->destination));
     (is_media ? link_->out().media : link_->out().control).write(at, frame);
     const std::uint16_t udp_port = datagram ? datagram->destination.port : 0;
     const bool is_timing = udp_port == wire::ptp::kEventPort || udp_port == wire::ptp::kGeneralPort;

@@ -84,7 +84,24 @@ bool Converters::capture(const media::Stream& sent, media::PacketNumber packet, 
 Outcome Converters::judge(const media::Block& block, StreamId stream) {
   if (media::is_foreign(stream)) return Outcome::foreign;
   if (!known_) return Outcome::unchecked;
-  return is_intact(block, stream) ? Outcome::intact : Outcome::wrong;
+  return is_intact(block, stream) ? Outcome::intact : judge_feed(block, stream);
+}
+
+// It is judged with the last two frames of the block before it, so that a click between two packets counts too.
+Outcome Converters::judge_feed(const media::Block& block, StreamId stream) {
+  const auto* audio = std::get_if<media::AudioFormat>(&block.route.stream.format);
+  if (audio == nullptr) return Outcome::wrong;
+  const std::size_t frame_bytes = audio->channels * kSampleBytes;
+  const media::SampleTime from = block.stamp - block.displacement.packets * audio->samples_per_packet;
+  const bool follows = feed_end_.stream == stream && feed_end_.until == from;
+  boost::container::static_vector<std::uint8_t, 2 * wire::kMaxDatagramPayload> joined;
+  if (follows) joined.assign(feed_end_.frames.begin(), feed_end_.frames.end());
+  joined.insert(joined.end(), block.content.begin(), block.content.end());
+  feed_end_.stream = stream;
+  feed_end_.until = from + static_cast<std::int64_t>(block.content.size() / frame_bytes);
+  feed_end_.frames.assign(joined.end() - static_cast<std::ptrdiff_t>(std::min(joined.size(), 2 * frame_bytes)),
+                          joined.end());
+  return known_->judge_feed(meant_by(stream), {joined.data(), joined.size()});
 }
 
 bool Converters::play(const media::Block& block) {

@@ -1,6 +1,8 @@
 // Records what really went into a device's inputs and came out of its outputs, and when.
 #pragma once
 
+#include <boost/container/static_vector.hpp>
+
 #include "base/forecast.hpp"
 #include "evidence/records.hpp"
 #include "evidence/stream_numbers.hpp"
@@ -77,6 +79,7 @@ class Converters final : public platform::Converters {
   StreamId meant_by(StreamId stream) const;
   void note_test_signal(StreamId stream, TrueTime at);
   evidence::Outcome judge(const media::Block& block, StreamId stream);
+  evidence::Outcome judge_feed(const media::Block& block, StreamId stream);
   void record_group(const media::Block& block, evidence::Played played, TrueTime at);
   bool is_intact(const media::Block& block, StreamId stream);
   void tap_audio(const media::Block& block, const media::AudioFormat& format, TrueTime at);
@@ -106,6 +109,14 @@ class Converters final : public platform::Converters {
   };
   Rendered rendered_;
   std::array<std::uint8_t, wire::kMaxDatagramPayload> expected_{};
+
+  /// The end of the last block that judge_feed() had. `until` is in its sender's count.
+  struct FeedEnd {
+    StreamId stream = 0;
+    media::SampleTime until;
+    boost::container::static_vector<std::uint8_t, 2 * media::kMaxChannels * media::kSampleBytes> frames;
+  };
+  FeedEnd feed_end_;
 };
 
 }  // namespace corvane::recording

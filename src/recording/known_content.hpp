@@ -3,6 +3,7 @@
 
 #include "base/bytes.hpp"
 #include "base/forecast.hpp"
+#include "evidence/records.hpp"
 #include "media/route.hpp"
 #include "media/sample_time.hpp"
 
@@ -19,6 +20,12 @@ class KnownContent {
 
   /// For a turn that renders `stream`.
   virtual void forecast(Forecast& /*forecast*/, StreamId /*stream*/) const {}
+
+  /// For audio that is not what render() gives. A resampled feed's content is no function of its stamps, so it is
+  /// judged by its sound. Any other stream's is wrong.
+  virtual evidence::Outcome judge_feed(StreamId /*stream*/, Bytes /*content*/) const {
+    return evidence::Outcome::wrong;
+  }
 };
 
 }  // namespace corvane::recording

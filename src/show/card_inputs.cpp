@@ -27,7 +27,7 @@ class Card {
 
 std::size_t width_of(const Stream& stream) {
   const auto* audio = std::get_if<media::AudioFormat>(&stream.media.format);
-  return audio && stream.wav.empty() && !stream.removed ? audio->channels : 0;
+  return audio && stream.is_from_converter() && !stream.removed ? audio->channels : 0;
 }
 
 /// A stream remembers the inputs of channels that it has lost.

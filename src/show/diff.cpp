@@ -11,6 +11,7 @@
 #include "show/backups.hpp"
 #include "show/card_inputs.hpp"
 #include "show/export.hpp"
+#include "show/feeds.hpp"
 #include "show/labels.hpp"
 #include "show/voters.hpp"
 #include "show/words.hpp"
@@ -46,7 +47,7 @@ class Listed {
       if (key == "labels") continue;                               // each is told by itself
       std::ostringstream text;
       value.is_string() ? text << *value.value<std::string>() : text << toml::node_view(value);
-      keys[std::string(key)] = text.str();
+      keys[std::string(key)] = key == "sdp" ? feed_in_words({text.str()}) : text.str();
     }
     return keys;
   }
@@ -96,7 +97,8 @@ std::string in_words(const Show& show, const Stream& stream) {
   const auto* audio = std::get_if<media::AudioFormat>(&stream.media.format);
   const std::string what =
       audio ? fmt::format("{} channel{}", audio->channels, audio->channels == 1 ? "" : "s") : "video";
-  return fmt::format("{} from {}", what, show.nodes[stream.sender].name);
+  return fmt::format("{} from {}{}", what, show.nodes[stream.sender].name,
+                     stream.feed ? ", which resamples " + feed_in_words(*stream.feed) : "");
 }
 
 class Comparison {

@@ -49,7 +49,9 @@ bool names_only_what_exists(const Show& show) {
     sound = show.nodes[id].removed || (reaches_a_root(show, id, Leg::red) && reaches_a_root(show, id, Leg::blue));
   }
   for (StreamId id = 0; id < show.streams.size(); ++id) {
-    sound &= show.streams[id].media.id == id && is_device(show.streams[id].sender);
+    const Stream& stream = show.streams[id];
+    sound &= stream.media.id == id && is_device(stream.sender);
+    sound &= !stream.feed || media::can_carry(stream.media, *stream.feed);
   }
   for_each_routed_stream(show, [&](const media::Stream& stream) { sound &= stream.id < show.streams.size(); });
   for (const Route& route : show.all_routes()) sound &= is_device(route.receiver);

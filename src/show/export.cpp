@@ -164,6 +164,8 @@ void list_stream(Listing& out, const Show& show, const Stream& stream, const Car
     out.put("packet_samples", audio->samples_per_packet);
     if (!card_inputs.empty()) out.put("card_inputs", format_card_inputs(card_inputs));
     if (!stream.wav.empty()) out.put("wav", stream.wav);
+    if (stream.feed && stream.feed->buffer) out.put("buffer", *stream.feed->buffer);
+    if (stream.feed) out.put_lines("sdp", stream.feed->sdp);
     return;
   }
   const auto& video = std::get<media::VideoFormat>(stream.media.format);

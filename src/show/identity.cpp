@@ -12,6 +12,7 @@
 #include "show/addresses.hpp"
 #include "show/backups.hpp"
 #include "show/card_inputs.hpp"
+#include "show/feeds.hpp"
 
 namespace corvane::show {
 namespace {
@@ -83,7 +84,7 @@ void salt_ssrcs(Show& show) {
   for (std::size_t each = 0; each < inputs.size(); ++each) {
     Stream& stream = show.streams[each];
     stream.media.ssrc_salt =
-        (uid_from(format_card_inputs(inputs[each]), stream.media.birth) ^ stream.ssrc_offset) & salted;
+        (uid_from(source_text(stream, inputs[each]), stream.media.birth) ^ stream.ssrc_offset) & salted;
   }
 }
 

@@ -28,6 +28,7 @@ struct LoadOptions {
   std::optional<Voters> voters;       ///< from --voters
   bool wall_clock_rehearsal = false;  ///< the show's `rehearsal_latency` then replaces its `latency`
   bool wavs_may_be_missing = false;   ///< if their streams give `channels`. For a box, which needs only its own
+  bool is_for_apply = false;  ///< a route from another show's clock is then refused. A box must start with any file
 
   /// The running show, if the text has come to its controller from a client. No file that the text names is opened.
   const Show* sent_to = nullptr;

@@ -26,19 +26,20 @@ void narrow(Show& show) {
   for (Stream& stream : show.streams) {
     if (auto* picture = std::get_if<media::VideoFormat>(&stream.media.format)) {
       narrow(*picture);
-    } else if (stream.wav.empty()) {
+    } else if (stream.is_from_converter()) {
       std::get<media::AudioFormat>(stream.media.format).channels = 1;
     }
   }
   for (Route& route : show.routes) {
     const Stream& stream = show.streams[route.media.stream.id];
-    if (!stream.wav.empty()) continue;
+    if (!stream.is_from_converter()) continue;
     route.media.first_channel = 0;
     route.media.channels = 1;
   }
   describe_routed_streams(show);
   const auto fit_backup = [&](media::Route& route) {
-    if (!route.backup || route.backup->stream.dialect || !show.streams[route.backup->stream.id].wav.empty()) return;
+    if (!route.backup || route.backup->stream.dialect || !show.streams[route.backup->stream.id].is_from_converter())
+      return;
     route.backup->first_channel = 0;
     route.channels = 1;
   };

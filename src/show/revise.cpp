@@ -12,6 +12,7 @@
 #include "show/backups.hpp"
 #include "show/box_names.hpp"
 #include "show/card_inputs.hpp"
+#include "show/feeds.hpp"
 #include "show/identity.hpp"
 #include "show/labels.hpp"
 #include "show/tree.hpp"
@@ -560,6 +561,7 @@ Result<Show> revise(const Show& current, const Show& file, std::uint32_t birth) 
       .and_then([&] { return check_renames(current.streams, file.streams, streams); })
       .and_then([&] { return check_passed_names(current, file, nodes); })
       .and_then([&] { return check_card_inputs(next); })
+      .and_then([&] { return check_feeds(next); })
       .and_then([&] { return check_votes(current, file, nodes, next); })
       .and_then([&] { return check_groups(file, streams, next); })
       .map([&] {

@@ -9,6 +9,7 @@
 
 #include "base/ids.hpp"
 #include "base/time.hpp"
+#include "media/foreign_feed.hpp"
 #include "media/latency.hpp"
 #include "media/route.hpp"
 #include "media/stream.hpp"
@@ -160,6 +161,10 @@ struct Stream {
   std::optional<Uid> left_card{};             ///< the last device from whose card it was moved away
   std::vector<std::uint16_t> left_inputs{};   ///< those that it had there
   std::vector<LeftCard> earlier_cards{};      ///< the others that it has left
+  std::optional<media::ForeignFeed> feed{};   ///< that its sender takes in and resamples
+
+  /// Its sender's card or program gives its content, or in a rehearsal the test signal.
+  bool is_from_converter() const { return wav.empty() && !feed; }
 };
 
 struct Route {

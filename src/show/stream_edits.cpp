@@ -6,6 +6,7 @@
 #include "show/names.hpp"
 #include "show/revise.hpp"
 #include "show/tree.hpp"
+#include "show/units.hpp"
 
 namespace corvane::show {
 
@@ -13,9 +14,12 @@ std::string NewStream::text() const {
   std::vector<std::string> texts;
   texts.reserve(labels.size());
   for (const std::string& label : labels) texts.push_back(in_quotes(label));
+  std::string source = card_inputs.empty() ? "" : "card_inputs = " + in_quotes(card_inputs);
+  if (feed) source += "\nsdp = " + in_quotes(feed->sdp);
+  if (feed && feed->buffer) source += "\nbuffer = " + in_quotes(format_duration(*feed->buffer));
   return fmt::format("\n[[stream]]\nname = {}\nfrom = {}\nchannels = {}\nlabels = [[{}]]\n{}\n", in_quotes(name),
-                     in_quotes(from), channels, fmt::join(texts, ", "),
-                     card_inputs.empty() ? "" : "card_inputs = " + in_quotes(card_inputs));
+                     in_quotes(from), channels.value_or(feed ? feed->source().channels() : 2), fmt::join(texts, ", "),
+                     source);
 }
 
 Result<Show> with_stream(const Show& running, const NewStream& stream) {

@@ -13,9 +13,10 @@ namespace corvane::show {
 struct NewStream {
   std::string name;
   std::string from;
-  int channels = 2;
-  std::string card_inputs;  ///< if empty, the sender's first that are free
+  std::optional<int> channels;  ///< if none, two or the feed's
+  std::string card_inputs;      ///< if empty, the sender's first that are free
   std::vector<std::string> labels;
+  std::optional<media::ForeignFeed> feed;
 
   /// As a block of a show file.
   std::string text() const;

@@ -8,6 +8,7 @@
 #include "control/plant.hpp"
 #include "media/packetiser.hpp"
 #include "show/backups.hpp"
+#include "show/feeds.hpp"
 #include "wire/ethernet.hpp"
 #include "wire/frame.hpp"
 
@@ -50,6 +51,9 @@ static void add_foreign(const Show& show, std::vector<LinkLoad>& loads) {
   std::set<std::pair<LinkId, StreamId>> counted;
   std::vector<Route> routes = backup_routes(show, true);
   for (const ForeignRoute& foreign : show.foreign_routes) routes.push_back(foreign.route);
+  for (const Stream& stream : show.streams) {
+    if (stream.feed && !stream.removed) routes.push_back({stream.sender, {foreign_source_of(stream).stream}});
+  }
   for (const Route& route : routes) {
     const media::Stream& stream = route.media.stream;
     for (const Leg leg : kLegs) {

@@ -1,4 +1,4 @@
-// The session description of one multicast RTP stream (RFC 8866), as AES67 and ST 2110 use it.
+// The session description of one RTP stream (RFC 8866), as AES67 and ST 2110 use it.
 #pragma once
 
 #include <cstdint>
@@ -14,6 +14,9 @@
 namespace corvane::wire {
 
 inline constexpr std::size_t kLongestSdp = 16 * 1024;
+
+/// For messages about a stream that no route can play.
+inline constexpr std::string_view kTakeInCommand = "`corvane stream add NAME --from DEVICE --sdp FILE`";
 
 /// L16 or L24, at 48 kHz.
 struct SdpAudio {
@@ -79,8 +82,11 @@ struct Sdp {
   bool operator==(const Sdp&) const = default;
 };
 
+/// Only one device can receive a unicast stream, so no route can have it.
+enum class Unicast : std::uint8_t { refused, allowed };
+
 /// Safe on any text. The error names the line, and quotes nothing but plain characters.
-Result<Sdp> parse_sdp(std::string_view text);
+Result<Sdp> parse_sdp(std::string_view text, Unicast unicast = Unicast::refused);
 
 std::string write_sdp(const Sdp& sdp);
 

@@ -194,11 +194,13 @@ bool is_inactive(const Section& section) {
 }
 
 /// One for each source.
-std::vector<SdpPath> read_paths(const Section& section, std::string_view ports) {
+std::vector<SdpPath> read_paths(const Section& section, std::string_view ports, Unicast unicast) {
   const Line connection = section.need("c=");
   const auto words = split(connection.value, ' ');
   const auto group = words.size() == 3 && words[1] == "IP4" ? parse_ipv4(before(words[2], '/')) : std::nullopt;
-  if (!group || !group->is_multicast()) connection.reject("give an IPv4 multicast group, as in c=IN IP4 239.69.0.1/32");
+  if (!group) connection.reject("give an IPv4 multicast group, as in c=IN IP4 239.69.0.1/32");
+  if (!group->is_multicast() && unicast == Unicast::refused)
+    connection.reject(fmt::format("give an IPv4 multicast group, or take a unicast stream in with {}", kTakeInCommand));
   if (ports.ends_with("/1")) ports.remove_suffix(2);
   const auto port = number_in<std::uint16_t>(section.lines.front(), ports, "the port", 1, 0xffff);
   std::vector<SdpPath> paths;
@@ -238,7 +240,7 @@ SdpMedia choose_format(const Section& section, bool is_audio, std::span<const st
   throw Error{*first_error};
 }
 
-std::pair<SdpMedia, std::vector<SdpPath>> read_section(const Section& section) {
+std::pair<SdpMedia, std::vector<SdpPath>> read_section(const Section& section, Unicast unicast) {
   const Line head = section.need("m=");
   const auto words = split(head.value, ' ');
   if (words.size() < 4 || (words[0] != "audio" && words[0] != "video") || words[2] != "RTP/AVP") {
@@ -247,7 +249,7 @@ std::pair<SdpMedia, std::vector<SdpPath>> read_section(const Section& section) {
   SdpMedia media = choose_format(section, words[0] == "audio", std::span(words).subspan(3));
   media.ptp = read_ptp(section);
   media.clock_offset = read_clock_offset(section, words[0] == "audio" ? "48000" : "90000");
-  return {media, read_paths(section, words[1])};
+  return {media, read_paths(section, words[1], unicast)};
 }
 
 /// Without what may differ between two legs. Each network may show a grandmaster of its own.
@@ -259,12 +261,12 @@ SdpMedia essence_of(SdpMedia media) {
 }
 
 /// RFC 7104, 4.2: separate destination addresses.
-void add_second_leg(Sdp& sdp, const Section& session, const Section& section) {
+void add_second_leg(Sdp& sdp, const Section& session, const Section& section, Unicast unicast) {
   const Line head = section.lines.front();
   const auto group = session.find("a=group:DUP ");
   if (!group) head.reject("a second m= section must be a copy of the first, and named in a=group:DUP");
 
-  const auto [media, paths] = read_section(section);
+  const auto [media, paths] = read_section(section, unicast);
   if (essence_of(media) != essence_of(sdp.media)) head.reject("the two legs must have one format and one media clock");
   // Of two sources in one filter, the first is the first section's and the second the other's.
   sdp.paths = {sdp.paths.front(), paths.back()};
@@ -313,12 +315,12 @@ std::optional<SdpOrigin> parse_origin(std::string_view text) {
   return std::nullopt;
 }
 
-Result<Sdp> parse_sdp(std::string_view text) {
+Result<Sdp> parse_sdp(std::string_view text, Unicast unicast) {
   try {
     const std::vector<Section> sections = sdp::sections_of(text);
     Sdp sdp = read_session(sections[0]);
-    std::tie(sdp.media, sdp.paths) = read_section(sections[1]);
-    sections.size() > 2 ? add_second_leg(sdp, sections[0], sections[2]) : note_copies(sdp, sections[1]);
+    std::tie(sdp.media, sdp.paths) = read_section(sections[1], unicast);
+    sections.size() > 2 ? add_second_leg(sdp, sections[0], sections[2], unicast) : note_copies(sdp, sections[1]);
     if (const auto line = sections[1].find("a=x-corvane-plant:"))
       sdp.plant = whole_number<std::uint32_t>(line->value).value_or(0);
     for (const Line& line : sections[1].all("a=extmap:")) {

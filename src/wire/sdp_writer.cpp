@@ -37,7 +37,7 @@ std::string section(const SdpMedia& media, const SdpPath& path, const std::strin
   const int payload_type = path.payload_type.value_or(media.payload_type);
   std::string text = fmt::format("m={} {} RTP/AVP {}\r\n", kind, path.group.port, payload_type);
   if (!information.empty()) text += fmt::format("i={}\r\n", information.substr(0, information.find_first_of("\r\n")));
-  text += fmt::format("c=IN IP4 {}/32\r\n", group);
+  text += fmt::format("c=IN IP4 {}{}\r\n", group, path.group.address.is_multicast() ? "/32" : "");
   if (path.source != Ipv4{}) text += fmt::format("a=source-filter: incl IN IP4 {} {}\r\n", group, dotted(path.source));
   text += std::visit([&](const auto& format) { return format_lines(payload_type, format); }, media.format);
   if (media.ptp) text += clock_line(*media.ptp);

@@ -13,4 +13,10 @@ constexpr bool is_stream(Endpoint group) {
          group.port != kControlPort;
 }
 
+/// The same for what is sent to a device's own address.
+constexpr bool is_unicast_stream(Endpoint to) {
+  return !to.address.is_multicast() && to.port >= 1024 && to.port != kSapPort && to.port != ptp::kVoteGroup.port &&
+         to.port != kControlPort;
+}
+
 }  // namespace corvane::wire

@@ -11,6 +11,7 @@ import { RoutePlots } from "../parts/route_plots";
 import { toneOfStanding, worstFirst } from "../tones";
 import { Counters, Device, DeviceDetail, History, Network, networks, Route } from "../types";
 import { gapCauses, number, pageOf, range, samplesIn, someOf, spaced, timeOfDay } from "../words";
+import { Feeds } from "./feeds";
 import { audioSentBy, Inputs } from "./inputs";
 import { Labelled, Labels } from "./labels";
 import { Metered, Signal } from "./route_signals";
@@ -255,6 +256,7 @@ export function DevicePage({ live, device }: { live: Live; device: Device }) {
         </section>
       )}
       <Labels live={live} device={live.plant.devices.get(name)!} />
+      <Feeds live={live} device={name} />
     </div>
   );
 }

@@ -169,6 +169,8 @@ Checked<const Source*> Intake::stream_of(const Edit& edit, bool restores) const 
     if (tells_of(*edit.foreign, stream, receivers_.plant_id())) return &own.source;
     return reject(Refusal::invalid, "{}", describe_clash(*edit.foreign, stream, name, receivers_.plant_id()));
   }
+  if (const Result<> same = media::check_same_plant(*edit.foreign, receivers_.plant_id()); !same && plant.has_own_time)
+    return reject(Refusal::invalid, "{}", same.error().message);
   // A backup brings back what the plant had, even two streams of one name.
   if ((named != streams_.end() && !restores) || !is_name(edit.stream)) {
     return reject(Refusal::invalid,

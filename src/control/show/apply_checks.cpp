@@ -139,6 +139,12 @@ Verdict check_rehearsal(const ApplyFacts& facts, const ApplyCase& asked) {
       if (old == before.end() || old->second.source.stream.format != input.source.stream.format ||
           old->second.source.stream.sender != input.source.stream.sender)
         continue;
+      if (old->second.feed.has_value() != input.feed.has_value()) {
+        return must_refuse(
+            Refusal::invalid,
+            fmt::format("in a rehearsal \"{}\" can neither gain nor lose an `sdp`; start it again from this file",
+                        input.source.name));
+      }
       if (old->second.wav == input.wav || (!input.wav_name.empty() && old->second.wav_name == input.wav_name)) continue;
       return must_refuse(
           Refusal::invalid,

@@ -10,6 +10,7 @@
 #include "control/request.hpp"
 #include "control/table/feed.hpp"
 #include "media/catch_up_limits.hpp"
+#include "media/foreign_feed.hpp"
 #include "media/latency.hpp"
 #include "media/transport.hpp"
 #include "timing/settings.hpp"
@@ -54,6 +55,10 @@ struct Input {
   std::string wav_name{};  ///< that file's path from the show file's folder, which is the same on every machine
   std::vector<std::uint16_t> card_inputs{};  ///< of each channel. Empty if the device's streams take them in order
   std::vector<std::string> labels{};         ///< of its first channels
+  std::optional<media::ForeignFeed> feed{};  ///< that it resamples, in place of a converter
+  Duration skew_window{};                    ///< of the device, if it has such a feed
+
+  bool is_from_converter() const { return wav.empty() && !feed; }
 };
 
 struct FileRoute {

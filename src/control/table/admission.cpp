@@ -37,6 +37,11 @@ void Admission::reset() {
         tiers_[link] = --tier;
     }
   }
+  for (std::size_t device = 0; device < plant_.devices.size(); ++device) {
+    for (const StreamId feed : plant_.devices[device].taken_in) {
+      for (const Lane lane : path(feed, device)) count(lane, feed, 1);
+    }
+  }
   // A sender sends whether or not anybody listens.
   for (const Plant::Stream& stream : plant_.streams) {
     if (stream.removed) continue;

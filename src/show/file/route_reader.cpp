@@ -3,6 +3,7 @@
 #include "control/request.hpp"
 #include "control/table/backup_fit.hpp"
 #include "media/description.hpp"
+#include "show/feeds.hpp"
 #include "show/file/draft.hpp"
 #include "show/file/limits.hpp"
 #include "show/file/node_keys.hpp"
@@ -85,7 +86,8 @@ void take_outputs(Table& block, const Node& receiver, Outputs& outputs, media::R
 }
 
 /// The block's `key` is then only a label.
-Stream read_foreign(Table& block, std::string_view key, const Value& text, const Show& show) {
+Stream read_foreign(Table& block, std::string_view key, const Value& text, const Draft& draft) {
+  const Show& show = draft.show;
   Stream stream;
   block.need(key).put(stream.name);
   std::string description;
@@ -101,6 +103,8 @@ Stream read_foreign(Table& block, std::string_view key, const Value& text, const
     if (own.name != stream.name && !media::shares_a_group(stream.media, own.media)) continue;
     block.reject("this has the name or a group of the show's own \"{}\"; change it, or leave out `sdp`", own.name);
   }
+  const Result<> same = media::check_same_plant(media::foreign_stream(*sdp), 0);
+  if (!same && draft.is_for_apply && has_own_time(show)) text.reject("{}", same.error().message);
   return stream;
 }
 
@@ -117,7 +121,7 @@ Route read_route(Table& block, const Stream& stream, const Show& show, NodeId re
 class Backups {
  public:
   Backups(Table& block, const Draft& draft) : block_(block), show_(draft.show) {
-    if (const auto sdp = block.find("backup_sdp")) foreign_ = read_foreign(block, "backup", *sdp, show_);
+    if (const auto sdp = block.find("backup_sdp")) foreign_ = read_foreign(block, "backup", *sdp, draft);
     const auto names = block.find("backup");
     if (!names || foreign_) return;
     own_ = draft.streams.select(*names);
@@ -166,7 +170,7 @@ void read_routes(std::span<Table> blocks, Draft& draft) {
       return route;
     };
     if (const auto sdp = block.find("sdp")) {
-      const Stream stream = read_foreign(block, "stream", *sdp, show);
+      const Stream stream = read_foreign(block, "stream", *sdp, draft);
       for (const NodeId receiver : draft.devices.select(block.need("to")))
         show.foreign_routes.push_back({stream.name, next(stream, receiver)});
     } else {

@@ -2,6 +2,7 @@
 #include "show/addresses.hpp"
 #include "show/budget.hpp"
 #include "show/card_inputs.hpp"
+#include "show/feeds.hpp"
 #include "show/file/draft.hpp"
 #include "show/file/limits.hpp"
 #include "show/file/sites.hpp"
@@ -189,7 +190,7 @@ void check_boxes(Table& top, const Show& show) {
 
 Show read_show(Table& top, const LoadOptions& options) {
   const WorkLimit limit;
-  Draft draft;
+  Draft draft{.is_for_apply = options.is_for_apply || options.sent_to != nullptr};
   read_settings(top, draft.show);
   draft.show.timing.grace = options.grace.value_or(draft.show.timing.grace);
   draft.show.is_wall_clock_rehearsal = options.wall_clock_rehearsal;
@@ -250,6 +251,7 @@ Show read_show(Table& top, const LoadOptions& options) {
   check_boxes(top, draft.show);
   check_shared_boxes(top, draft.show);
   if (const Result<> apart = check_card_inputs(draft.show); !apart) top.reject("{}", apart.error().message);
+  if (const Result<> apart = check_feeds(draft.show); !apart) top.reject("{}", apart.error().message);
   check_latency(top, draft.show, options.latency.has_value());
   check_own_latencies(top, draft.show);
   check_loads(draft);

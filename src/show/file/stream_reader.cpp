@@ -91,6 +91,24 @@ void read_wav(Table& block, const Draft& draft, Stream& stream, media::AudioForm
   format.channels = static_cast<std::uint16_t>(channels);
 }
 
+void read_feed(Table& block, Stream& stream, media::AudioFormat& format) {
+  const auto text = block.find("sdp");
+  const auto buffer = block.find("buffer");
+  if (buffer && !text) buffer->reject("`buffer` is for a feed from another clock; give its `sdp`, or leave this out");
+  if (!text) return;
+  for (const char* key : {"wav", "card_inputs"}) {
+    if (const auto other = block.find(key)) other->reject("a stream has one source; leave out `{}` or `sdp`", key);
+  }
+  const Result<std::string> sdp = media::feed_sdp(text->text());
+  if (!sdp) text->reject("{}", sdp.error().message);
+  stream.feed = {*sdp};
+  if (buffer) stream.feed->buffer = buffer->duration(media::kShortestFeedBuffer, media::kLongestFeedBuffer);
+  const std::uint16_t channels = stream.feed->source().channels();
+  if (const auto given = block.find("channels"); given && channels != format.channels)
+    given->reject("the feed has {} channels, not {}; leave `channels` out", channels, format.channels);
+  format.channels = channels;
+}
+
 void read_packet_size(Table& block, media::AudioFormat& format) {
   format.samples_per_packet = media::audio_format(format.channels).samples_per_packet;
   const auto given = block.find("packet_samples");
@@ -107,6 +125,7 @@ void read_packet_size(Table& block, media::AudioFormat& format) {
 media::AudioFormat read_audio(Table& block, const Draft& draft, Stream& stream) {
   media::AudioFormat format;
   block.read("channels", format.channels, 1, media::kMaxChannels);
+  read_feed(block, stream, format);
   read_wav(block, draft, stream, format);
   read_packet_size(block, format);
   if (const auto given = block.find("card_inputs")) {

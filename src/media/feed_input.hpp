@@ -1,0 +1,89 @@
+// Takes in one feed from another clock: merges its legs, and gives its sound on the device's own count.
+#pragma once
+
+#include "base/published.hpp"
+#include "media/cadence.hpp"
+#include "media/feed_tracker.hpp"
+#include "media/media_clock.hpp"
+#include "media/source_filter.hpp"
+#include "wire/datagram.hpp"
+
+namespace corvane::media {
+
+/// All but the constructor is safe in real time. docs/design/media.md has the rules.
+class FeedInput {
+ public:
+  enum class Lane : std::uint8_t { first, standby };
+  enum class Content : std::uint8_t { ready, awaited, lost };
+
+  FeedInput(const FeedSource& source, FeedBufferRange range);
+
+  /// These two never change.
+  const FeedSource& source() const { return source_; }
+  FeedBufferRange range() const { return range_; }
+
+  /// Fills in the packet with that stamp. False unless all that it is made from has come.
+  bool read(Lane lane, SampleTime stamp, MutableBytes content) {
+    return (lane == Lane::first ? first_reader_ : standby_reader_).read(stamp, content);
+  }
+
+  // For the first lane.
+
+  /// False unless the datagram is of this feed, and from its sender.
+  bool take(Leg leg, const wire::Datagram& datagram, LocalTime arrived, const MediaClock& clock);
+
+  /// In every turn, before any packet is made.
+  void advance(ShowTime now);
+
+  /// Of a packet that is due. A copy from the slower leg is waited for until `patience` after that.
+  Content content_of(const Cadence& cadence, PacketNumber packet, ShowTime now, Duration patience) const;
+
+  /// For the standby. It keeps only what goes on from the packets that the first lane has kept.
+  void take_as_standby(Leg leg, const wire::Datagram& datagram);
+
+  /// For control.
+  FeedStatus status() {
+    status_.update();
+    return status_.get();
+  }
+
+ private:
+  struct Packet {
+    SourceFilter::Source source;
+    std::uint16_t sequence = 0;
+    std::uint32_t timestamp = 0;  ///< without its sender's renumbering
+    std::size_t frames = 0;       ///< zero unless it is of the SDP's type, and holds whole frames
+    Bytes payload;
+  };
+
+  /// What the first lane last kept from one leg. The source is zero while the standby may keep nothing.
+  struct Kept {
+    Shared<std::uint64_t> source;
+    Relaxed<FeedBuffer::Place> place;
+    Relaxed<std::size_t> frames;
+  };
+
+  std::optional<Packet> open(Leg leg, const wire::Datagram& datagram) const;
+  bool bears_out_format(Leg leg, const Packet& packet);
+  static std::uint64_t key_of(SourceFilter::Source source) {
+    return std::uint64_t{source.address.bits} << 32 | source.ssrc;
+  }
+
+  const FeedSource source_;
+  const FeedBufferRange range_;
+  FeedBuffer buffer_;
+  FeedReader first_reader_{buffer_};
+  FeedReader standby_reader_{buffer_};
+  std::array<Kept, 2> kept_;  ///< by port
+  Published<FeedStatus> status_;
+
+  // The first lane's own.
+  FeedTracker tracker_{buffer_, range_};
+  SourceFilter sources_{source_.stream, range_.most};
+  SourceFilter::Arrivals arrivals_;
+  PerLeg<std::optional<Packet>> last_;  ///< their payloads are gone
+  PerLeg<bool> has_right_format_{};
+  std::optional<ShowTime> misfit_heard_;
+};
+
+}  // namespace corvane::media

@@ -1,0 +1,214 @@
+#include "media/feed_tracker.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/wrap.hpp"
+
+namespace corvane::media {
+namespace {
+
+constexpr double kRate = kSampleRate;
+constexpr double kSegmentSeconds = FeedBuffer::kSegmentSamples / kRate;
+
+/// A sender that is further from 48 kHz has another sample rate, and would sound at the wrong pitch.
+constexpr double kMostRateError = 0.01;
+
+/// Beyond the present one, so that the second lane can go on through a stall of the first.
+constexpr std::int64_t kSegmentsAhead = 2;
+
+constexpr Duration kSilence = 100ms;
+constexpr Duration kAbsence = 500ms;
+
+/// A sender that really goes back by less is silent until it has passed its former timestamp.
+constexpr Duration kOldestReplay = 6s;
+
+/// A feed that comes this much earlier than it is read, or later than its buffer, for so many windows begins again.
+constexpr double kMostEarlySeconds = 0.05;
+constexpr int kWindowsAstray = 4;
+
+/// Legs that are further apart for so many windows have paths of different lengths.
+constexpr double kSamePath = 200e-6;
+constexpr int kWindowsApart = 3;
+
+/// Of LegState::missed_lately, in each window. So it is about what the last second missed.
+constexpr double kFading = 0.9;
+constexpr double kMostMissed = 0.01 * kRate;
+
+}  // namespace
+
+FeedTracker::End FeedTracker::end_of_run() const {
+  return {static_cast<std::uint32_t>(first_timestamp_ + std::max(legs_.red.end, legs_.blue.end)), last_kept_};
+}
+
+bool FeedTracker::is_replayed(std::uint32_t timestamp, ShowTime arrived) const {
+  const auto goes_back = [&](End end, Duration least) {
+    if (arrived - end.at > kOldestReplay) return false;
+    const std::int64_t back = wrapped_distance(timestamp, end.timestamp);
+    const std::int64_t age = back + samples_in(arrived - end.at);
+    return back > 0 && age > samples_in(least) && age < samples_in(kOldestReplay);
+  };
+  return goes_back(end_of_run(), buffered_.value_or(range_.most) + kSilence) || goes_back(former_end_, 0ns);
+}
+
+bool FeedTracker::hear(Leg leg, std::uint32_t timestamp, std::size_t frames, ShowTime arrived) {
+  if (is_run_over_) begin_run(timestamp, arrived);
+  const double time = seconds(arrived - time_of(origin_));
+  const auto expected = static_cast<std::int64_t>((time - usual_lag_) * kRate);
+  const std::int64_t first = extend(timestamp - first_timestamp_, expected);
+  const std::int64_t end = first + static_cast<std::int64_t>(frames);
+  const double lag = time - static_cast<double>(end) / kRate;
+  const double late = lag - usual_lag_;
+  if (late < -seconds(FeedBuffer::kMostEarly) || late > seconds(FeedBuffer::kMostLate)) {
+    is_run_over_ = arrived - last_kept_ > kSilence;
+    return false;
+  }
+  last_kept_ = std::max(last_kept_, arrived);
+  slowest_ = std::max(slowest_, time - static_cast<double>(first) / kRate);
+  LegState& own = legs_[leg];
+  if (!own.quickest || lag < own.quickest->lag) own.quickest = {time, lag};
+
+  // A packet that was overtaken makes good the hole that it left.
+  const bool has_resumed = !own.heard || arrived - *own.heard > kAbsence;
+  const std::int64_t hole = has_resumed ? 0 : std::max(first - own.end, first - end);
+  const bool is_late = buffered_ && late > seconds(*buffered_);
+  own.missed_lately = std::max(own.missed_lately + static_cast<double>(hole + (is_late ? end - first : 0)), 0.0);
+  own.end = has_resumed ? end : std::max(own.end, end);
+  own.heard = arrived;
+  return true;
+}
+
+void FeedTracker::begin_run(std::uint32_t timestamp, ShowTime arrived) {
+  former_end_ = end_of_run();
+  run_ = std::max(run_ + 1, 1U);
+  is_run_over_ = false;
+  first_timestamp_ = timestamp;
+  origin_ = sample_at(arrived);
+  last_kept_ = arrived;
+  usual_lag_ = slowest_ = 0;
+  legs_ = {};
+  windows_astray_ = 0;
+  fit_.clear();
+  buffered_.reset();
+}
+
+bool FeedTracker::advance(ShowTime now) {
+  const std::int64_t window = sample_at(now).n / FeedBuffer::kSegmentSamples;
+  if (window <= window_) return false;
+  window_ = window;
+  if (legs_.red.quickest || legs_.blue.quickest) end_window();
+  if (is_run_over_) buffered_.reset();
+  if (!is_run_over_ && !buffered_ && fit_.is_rate_within(kMostRateError)) start_playing(now);
+  if (buffered_) plan_until(window + 1 + kSegmentsAhead, now);
+  return true;
+}
+
+void FeedTracker::end_window() {
+  const auto lag_on = [&](Leg leg) { return legs_[leg].quickest ? legs_[leg].quickest->lag : slowest_; };
+  const double quickest = std::min(lag_on(Leg::red), lag_on(Leg::blue));
+  std::shift_right(spreads_.begin(), spreads_.end(), 1);
+  spreads_.front() = slowest_ - quickest;
+
+  const double late = quickest - usual_lag_;
+  const bool is_astray = buffered_ && (late > seconds(*buffered_) || late < -kMostEarlySeconds);
+  windows_astray_ = is_astray ? windows_astray_ + 1 : 0;
+  if (!is_astray) fit_.add(point_of_window());
+  if (!buffered_) usual_lag_ = quickest;
+  is_run_over_ |= windows_astray_ >= kWindowsAstray || (buffered_ && fit_.is_rate_beyond(kMostRateError));
+
+  slowest_ = usual_lag_ - seconds(FeedBuffer::kMostEarly);
+  for (const Leg leg : kLegs) {
+    legs_[leg].quickest.reset();
+    legs_[leg].missed_lately *= kFading;
+  }
+}
+
+/// The delay must not change when a leg goes, comes or takes another path. So the leg that is nearer to the estimate
+/// counts, and the other's extra lag is learnt from it.
+ArrivalFit::Point FeedTracker::point_of_window() {
+  const auto point_on = [&](Leg leg) {
+    return ArrivalFit::Point{legs_[leg].quickest->time, legs_[leg].quickest->lag - legs_[leg].extra_lag};
+  };
+  if (!legs_.red.quickest || !legs_.blue.quickest) return point_on(legs_.red.quickest ? Leg::red : Leg::blue);
+  const auto error_on = [&](Leg leg) {
+    const ArrivalFit::Point point = point_on(leg);
+    return fit_.is_empty() ? point.lag : point.lag - fit_.lag_at(point.time);
+  };
+  const double apart = error_on(Leg::blue) - error_on(Leg::red);
+  const bool are_apart = std::abs(apart) > kSamePath;
+  const bool takes_nearer = are_apart && !fit_.is_empty();
+  const bool is_red = takes_nearer ? std::abs(error_on(Leg::red)) <= std::abs(error_on(Leg::blue)) : apart >= 0;
+  const Leg taken = is_red ? Leg::red : Leg::blue;
+  LegState& rest = legs_[other(taken)];
+  legs_[taken].windows_apart = 0;
+  rest.windows_apart = are_apart ? rest.windows_apart + 1 : 0;
+  if (rest.windows_apart >= kWindowsApart) {
+    rest.extra_lag += is_red ? apart : -apart;
+    rest.windows_apart = 0;
+  }
+  return point_on(taken);
+}
+
+void FeedTracker::start_playing(ShowTime now) {
+  std::array spreads = spreads_;
+  std::ranges::sort(spreads);
+  const Duration needed = from_seconds(1.5 * spreads[spreads.size() / 2]) + kShortestFeedBuffer;
+  Duration buffered = range_.least;
+  while (buffered < needed && 2 * buffered <= range_.most) buffered *= 2;
+  buffered_ = buffered;
+  next_segment_ = std::max(next_segment_, window_);
+  plays_from_ = sample_at(now);
+  servo_ = {fit_.lag_at(time_of_segment(next_segment_)), fit_.rate()};
+}
+
+double FeedTracker::time_of_segment(std::int64_t number) const {
+  return static_cast<double>(number * FeedBuffer::kSegmentSamples - origin_.n) / kRate;
+}
+
+void FeedTracker::plan_until(std::int64_t end, ShowTime now) {
+  const std::int64_t oldest = sample_at(now - FeedBuffer::kMostLate).n / FeedBuffer::kSegmentSamples;
+  if (next_segment_ < oldest) {
+    servo_.coast(static_cast<double>(oldest - next_segment_) * kSegmentSeconds);
+    next_segment_ = oldest;
+  }
+  for (; next_segment_ < end; ++next_segment_) {
+    const double rate = std::clamp(fit_.rate(), -kMostRateError, kMostRateError);
+    const FeedServo::Course course = servo_.steer(fit_.lag_at(time_of_segment(next_segment_)), rate, kSegmentSeconds);
+    const double behind = (course.lag + seconds(*buffered_)) * kRate;
+    const double whole = std::ceil(behind);
+    const std::int64_t since_origin = next_segment_ * FeedBuffer::kSegmentSamples - origin_.n;
+    const FeedBuffer::Place start =
+        FeedBuffer::Place{run_, first_timestamp_} + (since_origin - static_cast<std::int64_t>(whole));
+    buffer_.plan(next_segment_, {start, whole - behind, 1 - course.rate, -course.acceleration / (2 * kRate)},
+                 plays_from_);
+    usual_lag_ = course.lag - course.rate * kSegmentsAhead * kSegmentSeconds;
+  }
+}
+
+bool FeedTracker::is_lost(FeedBuffer::Place missing, ShowTime now, bool is_overdue) const {
+  if (missing.run != run_ || is_run_over_) return true;
+  const auto has_passed = [&](Leg leg) {
+    return legs_[leg].heard && extend(missing.timestamp - first_timestamp_, legs_[leg].end) < legs_[leg].end;
+  };
+  const auto is_silent = [&](Leg leg) { return !legs_[leg].heard || now - *legs_[leg].heard > kSilence; };
+  return std::ranges::any_of(kLegs, [&](Leg leg) {
+    return has_passed(leg) && (is_overdue || has_passed(other(leg)) || is_silent(other(leg)));
+  });
+}
+
+FeedStatus FeedTracker::status(ShowTime now) const {
+  FeedStatus status;
+  if (run_ == 0 || now - last_kept_ > kAbsence) return status;
+  status.state = buffered_                             ? FeedState::playing
+                 : fit_.is_rate_beyond(kMostRateError) ? FeedState::wrong_rate
+                                                       : FeedState::timing;
+  status.drift = from_seconds(fit_.rate());
+  status.buffer = buffered_.value_or(0ns);
+  for (const Leg leg : kLegs) {
+    const LegState& own = legs_[leg];
+    status.is_whole[leg] = own.heard && last_kept_ - *own.heard <= kAbsence && own.missed_lately <= kMostMissed;
+  }
+  return status;
+}
+
+}  // namespace corvane::media

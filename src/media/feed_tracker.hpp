@@ -1,0 +1,93 @@
+// Follows the clock of a feed's sender by the arrivals of its packets, and plans where the feed is read.
+#pragma once
+
+#include <optional>
+
+#include "base/ids.hpp"
+#include "media/arrival_fit.hpp"
+#include "media/feed_buffer.hpp"
+#include "media/feed_servo.hpp"
+#include "media/foreign_feed.hpp"
+
+namespace corvane::media {
+
+/// The buffer is `least`, doubled until it holds the sender's jitter, but no longer than `most`.
+struct FeedBufferRange {
+  Duration least{};
+  Duration most{};
+
+  bool operator==(const FeedBufferRange&) const = default;
+};
+
+/// For the first lane. Times are in the count of the device's sample clock. Safe in real time.
+class FeedTracker {
+ public:
+  FeedTracker(FeedBuffer& buffer, FeedBufferRange range) : buffer_(buffer), range_(range) {}
+
+  /// Whether a packet goes back over sound that has been sent, in this run or the one before. It must not begin a run.
+  bool is_replayed(std::uint32_t timestamp, ShowTime arrived) const;
+
+  /// Notes a packet. False if it is too far from the others to be kept. It may begin a new run.
+  bool hear(Leg leg, std::uint32_t timestamp, std::size_t frames, ShowTime arrived);
+
+  /// Must come before any packet is made at `now`. True if it has ended a window, so that there is a new status().
+  bool advance(ShowTime now);
+
+  /// Zero until the first packet.
+  std::uint32_t run() const { return run_; }
+
+  /// Whether a sample that has not come never will, since later ones have. A leg that lags behind the other is waited
+  /// for unless the sample `is_overdue`.
+  bool is_lost(FeedBuffer::Place missing, ShowTime now, bool is_overdue) const;
+
+  FeedStatus status(ShowTime now) const;
+
+ private:
+  /// Lags and times are in seconds, as for the ArrivalFit. They count from the first packet of the run.
+  struct LegState {
+    std::optional<ArrivalFit::Point> quickest;  ///< in this window
+    double extra_lag = 0;                       ///< that its path has, beside the one that the run began with
+    int windows_apart = 0;                      ///< in a row, from the other leg in spite of that
+    std::optional<ShowTime> heard;
+    std::int64_t end = 0;      ///< of its newest packet, in the run's samples
+    double missed_lately = 0;  ///< samples that it lost or brought late. They fade
+  };
+
+  /// How far a run had got.
+  struct End {
+    std::uint32_t timestamp = 0;
+    ShowTime at;
+  };
+
+  End end_of_run() const;
+  void begin_run(std::uint32_t timestamp, ShowTime arrived);
+  void end_window();
+  ArrivalFit::Point point_of_window();
+  void start_playing(ShowTime now);
+  void plan_until(std::int64_t end, ShowTime now);
+  double time_of_segment(std::int64_t number) const;
+
+  FeedBuffer& buffer_;
+  FeedBufferRange range_;
+  std::uint32_t run_ = 0;
+  std::uint32_t first_timestamp_ = 0;
+  SampleTime origin_;  ///< when the first packet came
+  ShowTime last_kept_;
+  bool is_run_over_ = true;
+  End former_end_;
+  double usual_lag_ = 0;  ///< at which it is read or, until it plays, that of the last window
+  PerLeg<LegState> legs_;
+
+  std::int64_t window_ = 0;  ///< they are numbered as the segments are
+  double slowest_ = 0;       ///< in this window, the greatest lag of a packet's first sample
+  std::array<double, ArrivalFit::kFewestPoints> spreads_{};  ///< of the lags in each of the last windows
+  int windows_astray_ = 0;
+
+  ArrivalFit fit_;
+  FeedServo servo_;
+  std::optional<Duration> buffered_;  ///< while it plays
+  std::int64_t next_segment_ = 0;
+  SampleTime plays_from_;
+};
+
+}  // namespace corvane::media

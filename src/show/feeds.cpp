@@ -1,0 +1,88 @@
+#include "show/feeds.hpp"
+
+#include <algorithm>
+#include <map>
+
+#include "control/plant.hpp"
+#include "media/description.hpp"
+#include "wire/address_text.hpp"
+
+namespace corvane::show {
+namespace {
+
+std::string senders_in_words(const media::Stream& stream) {
+  std::string text;
+  for (const Leg leg : kLegs) {
+    const wire::Ipv4 source = stream.flows[leg].source;
+    if (source == wire::Ipv4{} || (leg == Leg::blue && source == stream.flows.red.source)) continue;
+    text += (text.empty() ? " from " : " and ") + dotted(source);
+  }
+  return text;
+}
+
+}  // namespace
+
+Result<> check_feeds(const Show& show) {
+  std::multimap<std::tuple<NodeId, Leg, std::uint16_t>, std::pair<wire::Ipv4, const Stream*>> unicast;
+  std::map<wire::Ipv4, const Stream*> groups;
+  for (const Stream& stream : show.streams) {
+    if (!stream.feed || stream.removed) continue;
+    const media::FeedSource source = stream.feed->source();
+    for (const Leg leg : kLegs) {
+      const media::Flow& flow = source.stream.flows[leg];
+      if (!flow.exists()) continue;
+      if (!source.is_unicast(leg)) {
+        groups[flow.group.address] = &stream;
+        continue;
+      }
+      const std::tuple key{stream.sender, leg, flow.group.port};
+      for (auto [each, end] = unicast.equal_range(key); each != end; ++each) {
+        const auto& [sender, other] = each->second;
+        if (sender != flow.source && sender != wire::Ipv4{} && flow.source != wire::Ipv4{}) continue;
+        return fail("the feeds of \"{}\" and \"{}\" both come to port {} of {}; send one to another port", other->name,
+                    stream.name, flow.group.port, show.nodes[stream.sender].name);
+      }
+      unicast.emplace(key, std::pair(flow.source, &stream));
+    }
+  }
+  for (const Stream& own : show.streams) {
+    for (const Leg leg : kLegs) {
+      const auto rival = groups.find(own.media.flows[leg].group.address);
+      if (own.removed || rival == groups.end()) continue;
+      return fail(
+          "the feed of \"{}\" is sent to the group of this show's own \"{}\"; send it to another, or if it is another "
+          "show's give one of the shows other `groups`",
+          rival->second->name, own.name);
+    }
+  }
+  return {};
+}
+
+std::string source_text(const Stream& stream, const CardInputs& inputs) {
+  if (!stream.feed) return format_card_inputs(inputs);
+  // No build may change this text: it decides the SSRC.
+  const media::FeedSource source = stream.feed->source();
+  std::string text = "feed";
+  for (const media::Flow& flow : {source.stream.flows.red, source.stream.flows.blue}) {
+    const wire::Ipv4 group = flow.group.address.is_multicast() ? flow.group.address : wire::Ipv4{};
+    text += fmt::format(" {} {} {}", flow.source.bits, group.bits, flow.group.port);
+  }
+  return text;
+}
+
+std::string feed_in_words(const media::ForeignFeed& feed) {
+  const media::FeedSource source = feed.source();
+  return fmt::format("L{} of type {} on {}{}", source.stream.dialect->bits, source.stream.dialect->payload_type,
+                     source.destinations(), senders_in_words(source.stream));
+}
+
+control::Source foreign_source_of(const Stream& stream) {
+  return control::foreign_source(stream.name, stream.feed->source().stream);
+}
+
+bool has_own_time(const Show& show) {
+  const auto has_reference = [](const Node& node) { return node.reference && !node.removed; };
+  return show.timing.election == timing::ElectionKind::show && std::ranges::none_of(show.nodes, has_reference);
+}
+
+}  // namespace corvane::show
