@@ -3,6 +3,7 @@
 #include <boost/icl/interval_map.hpp>
 
 #include "checker/absences.hpp"
+#include "checker/feed_outages.hpp"
 #include "checker/limits.hpp"
 #include "checker/outages.hpp"
 #include "checker/passage.hpp"
@@ -141,6 +142,8 @@ Grounds Excuses::grounds(const Delivery& delivery, NodeId sender) {
     if (intersects(times, delivery.time)) all[exemption] += delivery.stamped_in(times, in_flight);
   }
   all["no-show-time"] = delivery.stamped_in(context_.without_time[sender]) - captured(delivery);
+  if (context_.show.streams[delivery.stream].feed)
+    all["lost-feed"] += delivery.stamped_in(prolonged(context_.without_time[sender], kFeedTiming));
   all["muted-while-unlocked"] = delivery.stamped_in(context_.may_mute[delivery.receiver], in_flight);
   if (!delivery.cadence.is_video() || !is_shifted(context_, delivery)) return all;
   // The frames of a camera with another renumbering fall between the receiver's, and each counts as the next.
@@ -258,6 +261,8 @@ const Excuses::Paths& Excuses::paths_of(const Delivery& delivery, NodeId sender)
   paths.end_outages["not-in-show"] +=
       context_.history.node(sender).not_in_show + times_not_sent(context_, delivery.stream, sender);
   paths.end_outages["other-stream-id"] = with_other_ids(context_, delivery.stream, sender, delivery.receiver);
+  if (context_.show.streams[delivery.stream].feed)
+    paths.end_outages["lost-feed"] = feed_outages(context_, delivery.stream, sender);
   return paths;
 }
 

@@ -33,6 +33,7 @@ inline constexpr auto kExemptions = std::to_array<ExemptionRow>({
     {"bridge-pruning", Promise::play, Unit::packets, "a fault hid the receiver from a bridge as another left"},
     {"lost-keys", Promise::play, Unit::packets, "an end had lost the show's keys with its disk"},
     {"other-stream-id", Promise::play, Unit::packets, "the two ends had different ids for the stream"},
+    {"lost-feed", Promise::play, Unit::packets, "their sender may have lacked its feed, or was still timing it"},
     {"muted-while-unlocked", Promise::play, Unit::packets, "the receiver was unlocked, and is set to mute then"},
     {"renumbered-camera", Promise::play, Unit::packets, "a renumbered camera's frames may be one out"},
     {"two-times", Promise::play, Unit::packets, "faults had the two ends on different times"},

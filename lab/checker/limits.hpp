@@ -35,6 +35,9 @@ inline constexpr Duration kTwoTimes = 250us;
 /// For a route to begin again on the right sample, once its two ends are on one time.
 inline constexpr Duration kRealigning = 1s;
 
+/// For a device to give up the old timing of a feed from another clock, and to measure it again.
+inline constexpr Duration kFeedTiming = 1500ms;
+
 /// A route that has played unbroken for this long has sounded throughout, and a renumbering may cost it nothing.
 inline constexpr Duration kThroughout = 2500ms;
 

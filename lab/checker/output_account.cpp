@@ -1,6 +1,7 @@
 #include "checker/output_account.hpp"
 
 #include "checker/allowed_routes.hpp"
+#include "checker/feed_outages.hpp"
 #include "checker/limits.hpp"
 #include "checker/reused_names.hpp"
 #include "checker/words.hpp"
@@ -135,7 +136,8 @@ std::optional<std::int64_t> OutputAccount::enter(TrueTime at, Span units, Outcom
     const std::string amount = counted(static_cast<std::uint64_t>(std::abs(slip)), "sample");
     complain(Promise::play, at, packets, fmt::format("played {} {}", amount, slip > 0 ? "late" : "early"));
   }
-  if (outcome != (media::is_foreign(stream_) ? Outcome::foreign : Outcome::intact)) {
+  if (outcome !=
+      (media::is_foreign(stream_) || has_unseen_feed(books_.context, stream_) ? Outcome::foreign : Outcome::intact)) {
     if (is_misread(at, packets)) {
       excuse(books_.context.report, "misread-file", packets);
     } else {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "physics/feed_tones.hpp"
 #include "physics/test_picture.hpp"
 #include "physics/test_signal.hpp"
 #include "physics/wav_loop.hpp"
@@ -28,6 +29,7 @@ Result<Sources> Sources::load(const show::Show& show, std::uint32_t plant_id) {
   Sources sources(show);
   sources.plant_id_ = plant_id;
   for (const show::Stream& stream : show.streams) {
+    if (stream.feed) sources.feeds_[stream.media.id] = false;
     const media::Format& format = stream.media.format;
     const auto alike = std::ranges::find_if(
         sources.kinds_, [&](const Kind& kind) { return kind.format == format && kind.wav == stream.wav; });
@@ -38,6 +40,18 @@ Result<Sources> Sources::load(const show::Show& show, std::uint32_t plant_id) {
     sources.kinds_.push_back({format, stream.wav, std::move(*source)});
   }
   return sources;
+}
+
+void Sources::model_feeds(const show::Show& show) {
+  for (auto& [stream, is_modelled] : feeds_) is_modelled = socket_of_feed(show, show.streams[stream]).has_value();
+}
+
+evidence::Outcome Sources::judge_feed(StreamId stream, Bytes content) const {
+  using enum evidence::Outcome;
+  const auto feed = feeds_.find(stream);
+  if (feed == feeds_.end()) return wrong;
+  if (!feed->second) return foreign;
+  return are_tones(std::get<media::AudioFormat>(format(stream)).channels, content) ? intact : wrong;
 }
 
 void Sources::render(StreamId stream, const media::Format& format, media::PacketNumber packet, media::SampleTime stamp,

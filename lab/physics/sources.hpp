@@ -1,6 +1,7 @@
 // What every stream of a show carries.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -45,6 +46,10 @@ class Sources final : public recording::KnownContent {
     forecast.will_use(*kind(stream).source);
   }
 
+  /// From now on the feeds from other clocks carry the tones that the simulator sends.
+  void model_feeds(const show::Show& show);
+  evidence::Outcome judge_feed(StreamId stream, Bytes content) const override;
+
  private:
   explicit Sources(const show::Show& show) : numbers_(show) {}
 
@@ -60,6 +65,7 @@ class Sources final : public recording::KnownContent {
 
   std::vector<Kind> kinds_;
   std::vector<std::uint32_t> kind_of_;  ///< by StreamId
+  std::map<StreamId, bool> feeds_;      ///< whether each is modelled
   evidence::StreamNumbers numbers_;
   std::uint32_t plant_id_ = 0;
 };

@@ -96,8 +96,9 @@ Result<RunOutcome> simulate(const show::Show& show, const show::Scenario& scenar
   }
   if (show.nodes.size() >= kLargePlant || scenario.duration >= kLongRun) sim::prefer_huge_pages(256 << 20);
   const Usage before = usage_now();
-  const Result<physics::Sources> sources = physics::Sources::load(show, options.keys.plant_id);
+  Result<physics::Sources> sources = physics::Sources::load(show, options.keys.plant_id);
   if (!sources) return tl::unexpected(sources.error());
+  sources->model_feeds(show);
   const auto recorder = Recorder::open("sim", show, scenario, options);
   if (!recorder) return tl::unexpected(recorder.error());
 

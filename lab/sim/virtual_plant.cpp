@@ -8,6 +8,7 @@
 #include "show/budget.hpp"
 #include "show/latency.hpp"
 #include "show/tree.hpp"
+#include "sim/feed_sender.hpp"
 #include "sim/foreign_disks.hpp"
 #include "sim/homes.hpp"
 #include "worlds/modelled_node.hpp"
@@ -224,6 +225,10 @@ void VirtualPlant::power_on(NodeId node, const physics::PowerUp& power_up) {
   chassis.ports().offer_from(now_, now_);
   if (show_.nodes[node].role == show::Role::device) chassis.witness_arrivals();
   control::ControllerApi* desk = nullptr;
+  if (show_.nodes[node].role == show::Role::wall_socket) {
+    chassis.seat(std::make_unique<FeedSender>(show_, node, chassis.platform(), chassis.ports()));
+    return plug_in(berth);
+  }
   chassis.seat(boot.file == &show_ ? options_.assemble(show_, node, chassis.platform(), chassis.ports(), &desk)
                                    : boot_node(show_, node, wired_to(chassis.converters(), boot, inventory_),
                                                chassis.platform(), chassis.ports(), &desk));

@@ -4,6 +4,7 @@
 
 #include "evidence/line.hpp"
 #include "show/card_inputs.hpp"
+#include "show/feeds.hpp"
 #include "show/latency.hpp"
 #include "worlds/label_records.hpp"
 
@@ -42,9 +43,8 @@ void ShowRecords::write_version(const control::StoredShow& stored, const show::S
   }
   const std::vector<show::CardInputs> card_inputs = show::card_inputs_of(contents);
   for (std::size_t each = 0; const show::Stream& stream : contents.streams) {
-    if (const show::CardInputs& inputs = card_inputs[each++]; !inputs.empty())
-      evidence_.write(
-          {now, evidence::FedFrom{stored.digest, number_of(stream.media), key_of(show::format_card_inputs(inputs))}});
+    if (const std::string source = show::source_text(stream, card_inputs[each++]); !source.empty() && !stream.removed)
+      evidence_.write({now, evidence::FedFrom{stored.digest, number_of(stream.media), key_of(source)}});
     if (!stream.removed && stream.media.birth != usual)
       evidence_.write({now, evidence::Born{stored.digest, true, original_of(stream), stream.media.birth}});
   }

@@ -8,12 +8,17 @@
 
 namespace corvane::swarm {
 
+/// Tests and documents name mixed nights from here on.
+inline constexpr std::uint64_t kFirstListedSeed = 500'000'000;
+
 struct Option {
   std::string_view flag;
   bool Draws::*is_on;
   double share;  ///< of the mixed nights that have what the option needs
   std::string_view needs;
   std::string_view help;
+  std::uint64_t added_at_seed =
+      0;  ///< no seed from kFirstListedSeed until this draws it, so that those keep their nights
 };
 
 /// An option stands after the one that it needs. A new one goes last, so that mixed seeds keep their other options.
@@ -40,6 +45,7 @@ inline constexpr auto kOptions = std::to_array<Option>({
     {"--stock", &Draws::stock_election, 0.1, "", "The clocks hold a stock election"},
     {"--outputs", &Draws::outputs, 0.5, "", "The crew also mutes, trims, inverts and locks outputs, and sounds tones"},
     {"--restores", &Draws::restores, 0.5, "", "The crew also labels, backs up and restores"},
+    {"--feeds", &Draws::feeds, 0.2, "", "A device also takes in a feed from another clock", 771'000'000},
 });
 
 /// `draws`, and the further options that the seed draws. The night is the one that the seed has with those flags.
@@ -47,7 +53,7 @@ inline Draws mixed(Draws draws, std::uint64_t seed) {
   Random dice = Random(seed).fork(500);
   if (dice.chance(0.15)) draws.temper = Temper::harsh;
   for (const Option& option : kOptions) {
-    const bool is_drawn = dice.chance(option.share);
+    const bool is_drawn = dice.chance(option.share) && (seed < kFirstListedSeed || seed >= option.added_at_seed);
     if (option.needs.empty() || draws.*std::ranges::find(kOptions, option.needs, &Option::flag)->is_on)
       draws.*option.is_on |= is_drawn;
   }

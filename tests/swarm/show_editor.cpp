@@ -39,7 +39,8 @@ ShowEditor::ShowEditor(const show::Show& show) : file_(toml::parse(to_toml(show)
   voters_left_ = voters_;
   // Half the crews edit an export, which has ids, and half a file of their own.
   if (show.nodes.size() % 2 == 0) return;
-  for (const char* kind : {"switch", "grandmaster", "controller", "device", "stream"}) {
+  for (const char* kind : {"switch", "grandmaster", "controller", "device", "stream", "wall"}) {
+    if (!file_.contains(kind)) continue;
     for (toml::node& block : blocks(kind)) block.as_table()->erase("id");
   }
 }
@@ -153,7 +154,8 @@ void ShowEditor::rename(std::string_view kind, toml::table& block, const std::st
   follow("route", "to");
   follow("switch", "uplink");
   for (const char* suffix : {".red", ".blue", ".up"}) follow("link", "name", suffix);
-  for (const char* host : {"device", "grandmaster", "controller"}) {
+  for (const char* host : {"device", "grandmaster", "controller", "wall"}) {
+    if (!file_.contains(host)) continue;
     for (const char* leg : {"red", "blue"}) follow(host, leg);
   }
 }
@@ -254,7 +256,7 @@ void ShowEditor::swap_names_of_streams(Dice& dice) {
 
 void ShowEditor::change_channels(Dice& dice) {
   toml::table& stream = any("stream", dice);
-  if (!is_audio(stream)) return;
+  if (!is_audio(stream) || stream.contains("sdp")) return;
   const int channels = dice.one_of<int>({1, 2, 4, 8});
   stream.insert_or_assign("channels", channels);
   erase_blocks(blocks("route"), [&](const toml::node& route) {

@@ -7,6 +7,7 @@
 #include "sim/simulate.hpp"
 #include "swarm/backups.hpp"
 #include "swarm/crew.hpp"
+#include "swarm/feeds.hpp"
 #include "swarm/plant.hpp"
 #include "swarm/schedule.hpp"
 #include "swarm/show_changes.hpp"
@@ -65,7 +66,8 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
                             random_plant(Dice(random.fork(1), temper), voters, referenced, draws.own_latencies) +
                             (has_crew ? more_to_patch(Dice(random.fork(4)), draws.two_stores) : "") +
                             (meeting ? more_to_align(Dice(random.fork(41))) : "") +
-                            (draws.backups ? more_to_back_up(Dice(random.fork(110))) : "");
+                            (draws.backups ? more_to_back_up(Dice(random.fork(110))) : "") +
+                            (draws.feeds ? more_to_take_in(Dice(random.fork(690))) : "");
   const auto show = show::load_show(saved(folder / "show.toml", plant));
   if (!show) return tl::unexpected(show.error());
   Schedule schedule = random_schedule(*show, Dice(random.fork(2), temper), partial, clocks, draws.unseen_delays);
@@ -99,6 +101,7 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
   if (has_crew && draws.outputs) schedule.text += random_output_settings(schedule.healed, Dice(random.fork(452)));
   if (has_crew && draws.ranges) schedule.text += random_ranges(schedule.healed, Dice(random.fork(52)));
   if (draws.backups) schedule.text += random_backup_events(schedule.healed, has_crew, Dice(random.fork(111)));
+  if (draws.feeds) schedule.text += random_feed_faults(schedule.healed, Dice(random.fork(691)));
   if (has_crew && draws.restores) schedule.text += random_restores(schedule.healed, Dice(random.fork(450)));
   if (has_crew && draws.armed) schedule.text += random_armed_changes(schedule.healed, Dice(random.fork(50)));
   if (has_crew && draws.copies) schedule.text += random_armed_edits(schedule.healed, Dice(random.fork(51)));

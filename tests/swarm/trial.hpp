@@ -47,6 +47,7 @@ struct Draws {
   bool sick_leaders = false;
   bool stock_election = false;
   bool own_latencies = false;  ///< devices have latencies of their own, which `edits` change
+  bool feeds = false;          ///< a device takes in a feed from another clock, and both of its ends fail
 };
 
 /// Leaves show.toml, scenario.toml and the evidence in `folder`, which exists and is empty.
