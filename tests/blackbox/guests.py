@@ -48,11 +48,14 @@ class Plant:
         guest.ip("route add 224.0.0.0/4 dev red", "route add 239.2.0.0/16 dev blue")
         return guest
 
-    def start(self, *device_options):
-        self.grandmaster = self.machines["gm"].start_node("grandmaster", self.show, *self.key)
+    def start(self, *device_options, keeps_disks=False):
+        def disk(name):
+            return ("--disk", self.folder / f"{name}.disk") if keeps_disks else ()
+
+        self.grandmaster = self.machines["gm"].start_node("grandmaster", self.show, *self.key, *disk("gm"))
         store = ("--store", self.folder / "control.db", "--api", API)
         self.controller = self.machines["control"].start_node("controller", self.show, *store, *self.key)
-        self.box = self.machines["box"].start_node("device", self.show, *self.key, *device_options)
+        self.box = self.machines["box"].start_node("device", self.show, *self.key, *disk("box"), *device_options)
         self.start_amp(*device_options)
         self.controller.await_that(lambda: self.ask("route", "list").returncode == 0)
 

@@ -123,13 +123,6 @@ INSTANTIATE_TEST_SUITE_P(Latencies, ADriftingSender,
                          testing::Combine(testing::Values(2ms, 2500us, 3ms, 3500us, 4ms, 6ms, 20ms),
                                           testing::Values(50.0, -50.0), testing::Bool()));
 
-// Open: see tests/bugs/other-shows-feed-drifts-into-silence.
-TEST_F(ForeignClocks, DISABLED_ASenderThatClaimsShowTimeAndDriftsPlaysOn) {
-  play({96, 24, kOffset});
-  send_for(25, [](double second) { return from_seconds(second * 200e-6); });
-  EXPECT_GT(heard().rbegin()->first, 48 * 24'000);
-}
-
 TEST(DriftWatch, FindsOnePartInAMillionThroughJitterAndLetsGoOfAClockThatIsSetRight) {
   DriftWatch watch;
   Random random{1};

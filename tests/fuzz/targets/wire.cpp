@@ -4,12 +4,14 @@
 #include "fuzz/forgery.hpp"
 #include "fuzz/tape.hpp"
 #include "media/description.hpp"
+#include "media/feed_input.hpp"
 #include "media/receiver.hpp"
 #include "timing/extensions.hpp"
 #include "wire/arp.hpp"
 #include "wire/classify.hpp"
 #include "wire/igmp.hpp"
 #include "wire/ptp.hpp"
+#include "wire/rtp.hpp"
 #include "wire/sap.hpp"
 
 namespace corvane::fuzz {
@@ -98,6 +100,7 @@ bool is_plain(std::string_view text) {
 }
 
 void feed_sdp(Bytes input) {
+  if (const Result<std::string> kept = media::feed_sdp(text_of(input))) CORVANE_ASSERT(media::feed_sdp(*kept) == *kept);
   const Result<Sdp> sdp = parse_sdp(text_of(input));
   if (!sdp) return CORVANE_ASSERT(is_plain(sdp.error().message));
   CORVANE_ASSERT(is_plain(sdp->name));
@@ -119,6 +122,39 @@ Inputs descriptions() {
     seeds.push_back(blob_of(write_sdp(media::describe(stream.name, stream.media, {0x0011'22ff'fe33'4455, 127}))));
   }
   return seeds;
+}
+
+/// Each piece is a leg, how many milliseconds pass, and a packet of a feed from another clock.
+void feed_resampler(Bytes input) {
+  const media::FeedSource source =
+      media::feed_source(
+          "v=0\no=- 1 0 IN IP4 10.1.0.9\ns=a\na=extmap:1 urn:x-corvane:shift\nm=audio 5004 RTP/AVP 96\n"
+          "c=IN IP4 239.9.9.9\na=rtpmap:96 L16/48000\n")
+          .value();
+  const auto feed = std::make_unique<media::FeedInput>(source, media::FeedBufferRange{10ms, 320ms});
+  media::MediaClock clock;
+  clock.set({});
+  LocalTime now = LocalTime{} + 24h;
+  for (const Blob& piece : pieces_of(input)) {
+    if (piece.size() < 2) continue;
+    clock.move_to(now += piece[1] * 1ms);
+    const Datagram datagram{{{piece[0] / 2U}, 5004}, source.stream.flows.red.group, 0, Bytes(piece).subspan(2)};
+    feed->take(leg_of(piece[0] % 2), datagram, now, clock);
+    feed->take_as_standby(leg_of(piece[0] % 2), datagram);
+    feed->advance(clock.now());
+    std::array<std::uint8_t, 48 * media::kSampleBytes> content{};
+    feed->read(media::FeedInput::Lane::first, {media::sample_at(clock.now()).n / 48 * 48}, content);
+  }
+}
+
+Inputs feeds() {
+  std::vector<Blob> pieces;
+  for (std::uint16_t each = 0; each < 150; ++each) {
+    Blob& piece = pieces.emplace_back(2 + kRtpHeaderSize + 2 * 240);
+    piece[1] = 5;
+    write_rtp({false, 96, each, each * 240U, 1}, MutableBytes(piece).subspan(2));
+  }
+  return {joined(pieces)};
 }
 
 void feed_sap(Bytes input) {
@@ -156,6 +192,7 @@ Inputs igmp_messages() {
 const Enlist frame("frame", {feed_frame, frames});
 const Enlist clocks("ptp", {feed_ptp, timing_messages});
 const Enlist igmp("igmp", {feed_igmp, igmp_messages});
+const Enlist feed("feed", {feed_resampler, feeds});
 const Enlist sdp("sdp", {feed_sdp, descriptions});
 const Enlist sap("sap", {feed_sap, announcements});
 
