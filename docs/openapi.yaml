@@ -51,7 +51,9 @@ paths:
     get:
       summary: The SDP of one of those streams
       x-needs: viewer
-      parameters: [{ name: name, in: path, required: true, schema: { type: string } }]
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string } }
+        - { name: announced, in: query, schema: { type: boolean }, description: "The one that is announced, even if the show has that name too" }
       responses:
         "200": { description: OK, content: { application/sdp: {} } }
         default: { $ref: "#/components/responses/Error" }
@@ -750,7 +752,9 @@ components:
         who: *who
         emergency: *emergency
         from: { type: string, description: The device that sends it }
-        channels: { type: integer, minimum: 1, default: 2 }
+        channels: { type: integer, minimum: 1, description: "2, or as many as the feed has" }
+        sdp: { type: string, description: "Of a feed from another clock, which the device resamples" }
+        buffer_ms: { type: number, minimum: 2, maximum: 1000, description: "Of that feed. Without it, the sender's jitter decides" }
         card_inputs: *text
         labels: &labels { type: array, items: *text, description: "In order, with an empty text for each that has none. The last may be left out" }
         switched_off: { type: array, items: *text }
@@ -951,6 +955,15 @@ components:
               groups: { type: array, items: *text, description: One for each leg }
               clock: { enum: [ptp, own] }
               announced_ms_ago: { type: [integer, "null"], description: Null for the show's own }
+              feed:
+                type: object
+                description: Of a stream that is resampled from another clock. The last three come only while it is playing
+                properties:
+                  sent_to: *text
+                  state: { enum: [unknown, absent, wrong-format, timing, wrong-rate, playing] }
+                  fast_ppm: { type: number }
+                  buffer_ms: { type: number }
+                  whole_on: { type: array, items: { enum: [red, blue] } }
         refused: { type: array, items: { type: object, properties: { from: *text, error: *text } } }
     Routes:
       type: object
@@ -1104,7 +1117,7 @@ components:
           items: { type: object, properties: { name: *text, labels: *labels, kind: *text, zone: *text, outputs: *count, displays: *count, first_display: *ordinal, latency_ms: *number, skew_window_ms: *number, delay_samples: *count } }
         streams:
           type: array
-          items: { type: object, properties: { name: *text, labels: *labels, sender: *text, kind: { enum: [audio, video] }, channels: *ordinal } }
+          items: { type: object, properties: { name: *text, labels: *labels, sender: *text, kind: { enum: [audio, video] }, channels: *ordinal, is_feed: { type: boolean } } }
     Index:
       type: object
       required: [you, endpoints]
