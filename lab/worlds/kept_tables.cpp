@@ -103,12 +103,12 @@ void write_table(NodeId id, control::Table table, bool from_store, const evidenc
   // A change for the earliest safe sample switched long ago.
   control::fire_imminent_cues(table);
   write({.receiver = id, .from_store = from_store}, table.outputs());
-  for (media::OutputId index = 0; const control::proto::Output& output : table.outputs()) {
+  for (media::OutputId index = 0; const control::OutputState& output : table.outputs()) {
     if (output.stream() == 0 && output.delay() != table.show().delay())
       evidence.write({{}, evidence::KeptDelay{index, static_cast<std::int32_t>(output.delay())}});
-    for (int each = 0; each < output.settings_size(); ++each) {
-      if (output.settings(each) != 0)
-        evidence.write({{}, evidence::KeptSetting{index, static_cast<control::Setting>(each), output.settings(each)}});
+    for (std::size_t each = 0; each < control::kKeptSettings; ++each) {
+      if (const std::int32_t value = output.settings().values[each]; value != 0)
+        evidence.write({{}, evidence::KeptSetting{index, static_cast<control::Setting>(each), value}});
     }
     ++index;
   }

@@ -16,14 +16,22 @@ bool ControllerQueue::has_room_for(Urgency urgency) {
   return waiting_.size() - follow_ups_ < kMostWaiting * (urgency == Urgency::mute ? 2 : 1);
 }
 
-void ControllerQueue::add(Errand errand) {
+void ControllerQueue::wake_with(const std::function<void()>& wake) {
   const std::scoped_lock lock(mutex_);
+  wake_ = wake;
+}
+
+void ControllerQueue::add(Errand errand) {
+  std::unique_lock lock(mutex_);
   ++asked_;
   if (errand.urgency == Urgency::follow_up) ++follow_ups_;
   auto place = waiting_.end();
   while (errand.urgency == Urgency::mute && place != waiting_.begin() && std::prev(place)->urgency <= Urgency::usual)
     --place;
   waiting_.insert(place, std::move(errand));
+  const std::function<void()> wake = wake_;
+  lock.unlock();
+  wake();
 }
 
 std::optional<ControllerQueue::Errand> ControllerQueue::take(const std::function<bool()>& must_wait, bool only_mutes) {
@@ -56,7 +64,7 @@ void ControllerQueue::attend(control::ControllerApi& desk, const std::function<b
   while (const std::optional<Errand> errand = take(must_wait, has_muted)) {
     errand->run(desk);
     has_muted = errand->urgency == Urgency::mute;
-    if (std::chrono::steady_clock::now() >= until) break;
+    if (std::chrono::steady_clock::now() >= until) return wake_();
   }
 }
 

@@ -41,6 +41,9 @@ class ControllerQueue {
   /// Before the server starts. `listener` is called on the server's thread.
   void subscribe(std::function<void(const control::Event&)> listener) { listeners_.push_back(std::move(listener)); }
 
+  /// `wake` is to give the controller a turn soon. It is called on either thread while a question waits.
+  void wake_with(const std::function<void()>& wake);
+
   /// On the controller's thread, before each turn. `must_wait` is asked after each question has come, and holds it
   /// back.
   void attend(control::ControllerApi& desk, const std::function<bool()>& must_wait);
@@ -59,6 +62,7 @@ class ControllerQueue {
   ShowListener on_show_;
   std::shared_ptr<const control::StoredShow> show_;  ///< the last that was passed on
   std::mutex mutex_;
+  std::function<void()> wake_ = [] {};
   std::deque<Errand> waiting_;
   std::size_t follow_ups_ = 0;  ///< among those that wait
   std::vector<std::function<void(const control::Event&)>> listeners_;

@@ -39,7 +39,7 @@ control::Request read_request(const Call& call, std::string_view body,
   const Value value = parse_body(body);
   Object object(value, "the body");
   const std::optional<std::string> id = object.text("id");
-  control::Request request{id.value_or(fresh_request_id()), object.text("who").value_or("")};
+  control::Request request{id ? *id : fresh_request_id(), object.text("who").value_or("")};
   request.has_new_id = !id;
   if (!call.caller.name.empty()) request.who = call.caller.name;
   request.emergency = object.flag("emergency");

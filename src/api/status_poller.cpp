@@ -93,6 +93,7 @@ void StatusPoller::take(alarms::Survey survey) {
   const Duration at = now();
   survey_ = std::move(survey);
   if (complete_survey) complete_survey(survey_);
+  utc_offset_ = TimeZone::of(0, survey_.devices).utc_offset;
   // Held still, so that the time at which an alarm began does not flicker between two seconds.
   if (survey_.time && (!origin_ || abs(*survey_.time - at - *origin_) > 500ms)) origin_ = *survey_.time - at;
   if (on_survey) on_survey(survey_);

@@ -39,7 +39,7 @@ class StatusPoller {
 
   /// What show time was at `when`, if it is known now.
   std::optional<ShowTime> show_time_at(Duration when) const;
-  TimeZone time_zone() const { return TimeZone::of(show_.timing.time_zone_minutes, survey_.devices); }
+  TimeZone time_zone() const { return {1min * show_.timing.time_zone_minutes, utc_offset_}; }
 
   /// The last grandmaster, if it has not been heard since the clocks left it. It has probably died.
   std::optional<NodeId> vanished_grandmaster() const { return vanished_; }
@@ -62,7 +62,8 @@ class StatusPoller {
   alarms::Survey survey_;
   alarms::Monitor monitor_;
   alarms::History history_;
-  std::optional<ShowTime> origin_;  ///< of now()
+  std::optional<ShowTime> origin_;                           ///< of now()
+  std::chrono::seconds utc_offset_ = TimeZone{}.utc_offset;  ///< by the last survey
   std::uint64_t patch_digest_ = 0;
   std::uint64_t changes_ = 0;
   std::optional<NodeId> vanished_;

@@ -26,6 +26,9 @@ class ControllerServices {
 
   /// On the controller's thread, between two turns, about once a millisecond. It never waits.
   virtual void attend(control::ControllerApi& desk) = 0;
+
+  /// Has `wake` called, on any thread, when the store or the crew has something for the next turn.
+  virtual void wake_with(const std::function<void()>& wake) = 0;
 };
 
 /// What the store knows that the controller does not.

@@ -64,6 +64,11 @@ class StoreAndServer final : public assembly::ControllerServices {
 
   void attend(control::ControllerApi& desk) override { service_.attend(desk); }
 
+  void wake_with(const std::function<void()>& wake) override {
+    store_->wake_with(wake);
+    service_.hatch.wake_with(wake);
+  }
+
  private:
   void complain(const control::Leadership& leadership) {
     const std::string trouble = leadership.trouble.empty() ? store_->notice().warning : leadership.trouble;

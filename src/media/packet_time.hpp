@@ -6,6 +6,9 @@
 
 namespace corvane::media {
 
+/// A leg that delivers a stream at least this often has carried it all along.
+inline constexpr Duration kLongestPause = 4ms;
+
 /// Zero for video, which has a frame's time beyond the latency.
 inline Duration audio_packet_time(const Format& format) {
   const auto* audio = std::get_if<AudioFormat>(&format);

@@ -123,6 +123,9 @@ class Receiver {
   /// When a packet of `stream` last arrived on `leg`, sound and in time.
   std::optional<LocalTime> last_arrival(const Stream& stream, Leg leg) const;
 
+  /// Since when they have come without a pause of over kLongestPause. Ask for last_arrival() first.
+  std::optional<LocalTime> steady_since(const Stream& stream, Leg leg) const;
+
   /// True if both legs of a foreign stream brought the same packet last. Its packets may be far apart.
   bool has_same_last_packet(const Stream& stream) const;
 

@@ -104,6 +104,12 @@ std::optional<LocalTime> Receiver::last_arrival(const Stream& stream, Leg leg) c
   return subscription ? if_ever(subscription->heard.arrival[leg]) : std::nullopt;
 }
 
+std::optional<LocalTime> Receiver::steady_since(const Stream& stream, Leg leg) const {
+  std::atomic_thread_fence(std::memory_order_acquire);
+  const Subscription* subscription = subscription_to(stream);
+  return subscription ? if_ever(subscription->heard.steady_since[leg]) : std::nullopt;
+}
+
 bool Receiver::has_same_last_packet(const Stream& stream) const {
   const Subscription* subscription = stream.dialect ? subscription_to(stream) : nullptr;
   return subscription && subscription->heard.has_same_last_packet.get();

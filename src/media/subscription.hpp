@@ -8,6 +8,7 @@
 #include "media/copy_check.hpp"
 #include "media/merged_stream.hpp"
 #include "media/packet_tag.hpp"
+#include "media/packet_time.hpp"
 #include "media/packetiser.hpp"
 #include "media/repacketiser.hpp"
 #include "media/source_filter.hpp"
@@ -38,6 +39,10 @@ struct Subscription {
 
   /// A packet has arrived, sound and in time.
   void note_arrival(Leg leg, LocalTime arrived) {
+    if (!last_arrival[leg] || arrived - *last_arrival[leg] > kLongestPause) [[unlikely]] {
+      heard.steady_since[leg].set(arrived);
+      std::atomic_thread_fence(std::memory_order_release);
+    }
     last_arrival[leg] = arrived;
     heard.arrival[leg].set(arrived);
   }
@@ -47,6 +52,7 @@ struct Subscription {
     PerLeg<Relaxed<LocalTime>> arrival{Relaxed(LocalTime::never()), Relaxed(LocalTime::never())};
     Relaxed<LocalTime> refusal{LocalTime::never()};  ///< of a packet of another stream, format or sender
     Relaxed<bool> has_same_last_packet;
+    PerLeg<Relaxed<LocalTime>> steady_since{Relaxed(LocalTime::never()), Relaxed(LocalTime::never())};
 
     /// The last packet of a foreign stream by which its sender's clock was wrong, and that FeedClock.
     Relaxed<LocalTime> wrong_clock{LocalTime::never()};

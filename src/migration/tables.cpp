@@ -58,7 +58,7 @@ control::Edits additions_of(const format3::Table& old, const Sources& sources) {
 void put_outputs(const format3::Ledger& ledger, const Sources& sources, Table& table) {
   control::Outputs outputs(table.show().outputs());
   control::Outputs outgoing = outputs;
-  for (proto::Output& output : outputs) output.set_delay(table.show().delay());
+  for (control::OutputState& output : outputs) output.set_delay(table.show().delay());
   const std::string trouble = control::run_edits(additions_of(ledger.table(), sources), table, outputs).trouble;
   if (!trouble.empty()) throw Unconvertible{fmt::format("a route ({})", trouble)};
   table.put_pages(Table::Kind::kOutputs, outputs);

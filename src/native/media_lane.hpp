@@ -48,6 +48,7 @@ class MediaLane final : public platform::MediaThread,
   void start(platform::MediaTask& task) override;
   void stop() override;
   void wake() override;
+  void hurry() override { wake_.raise(); }
   void make_room_for(std::size_t packets) override {
     for (const Leg leg : kLegs) network_.leg(leg).make_room_for(packets);
   }

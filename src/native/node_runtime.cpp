@@ -77,6 +77,7 @@ NodeRuntime::NodeRuntime(assembly::Boot boot, const Parts& parts)
   const auto wake = [&event = network_.control_wake()] { event.raise(); };
   storage_.disk->wake_with(wake);
   if (storage_.link_disk) storage_.link_disk->wake_with(wake);
+  if (services_ != nullptr) services_->wake_with(wake);
   if (!lanes_.empty()) platform_.media_thread = lanes_.front().get();
   converters_.attach(files_, options_.program, options_.recorder);
   clock_.set_reference(parts.reference);

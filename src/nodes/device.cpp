@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "nodes/latency_notice.hpp"
+#include "platform/lane_schedule.hpp"
 #include "wire/frame.hpp"
 #include "wire/sap.hpp"
 
@@ -262,7 +263,17 @@ void Device::on_carrier(Leg leg, bool up) {
   if (status_reporter_) status_reporter_->on_carrier(port_of(leg), up);
 }
 
+/// A lane that rests would hold up each step of an edit: the new stream's arrival, the switch, and the proof.
+void Device::hurry_lane() {
+  constexpr Duration kBetweenLooks = 700us;
+  const LocalTime now = platform_.clock.now();
+  if (now < hurry_after_ || platform::longest_rest(receiver_.latency()) <= 1ms) return;
+  hurry_after_ = now + kBetweenLooks;
+  platform_.media_thread->hurry();
+}
+
 LocalTime Device::run() {
+  if (platform_.media_thread && keeper_ && keeper_->is_proving()) hurry_lane();
   if (const auto order = keeper_ ? keeper_->take_order() : std::nullopt) status_reporter_->obey(*order, timekeeper_);
   LocalTime due = keep_time();
   due = std::min(due, run_media());

@@ -85,6 +85,7 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   void begin_turn();
   LocalTime keep_time();
   LocalTime announce();
+  void hurry_lane();
   LocalTime run_media();
   LocalTime play_file_routes();
   LocalTime run_herald();
@@ -131,7 +132,8 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   bool has_controller_;
   std::optional<bool> was_unlocked_;  ///< when a media thread was last woken for that
   bool at_ease_ = false;              ///< nothing but media has come since the last run(), and no route waits to retire
-  LocalTime time_due_;                ///< when the timekeeper next needs a turn, if it hears nothing
+  LocalTime hurry_after_;
+  LocalTime time_due_;  ///< when the timekeeper next needs a turn, if it hears nothing
   HostTimekeeper timekeeper_;
   std::vector<MediaEngine::Sending> senders_;  ///< as control describes them. The engine's copies send
   media::CatchUpLimits live_catch_up_;         ///< unless zero, it outranks the settings'

@@ -31,6 +31,7 @@ class RouteKeeper final : private control::Playout, private control::RouteClient
   media::CatchUpLimits catch_up() const { return agent_.catch_up(); }
   const control::Table& table() const { return agent_.table(); }
   bool has_read_disk() const { return agent_.has_read_disk(); }
+  bool is_proving() const { return agent_.is_proving(clock_.now()); }
   bool is_confirmed() const { return agent_.is_confirmed(); }
   bool has_played() const { return agent_.table_status().has_value(); }
   void set_outdated(bool is_outdated) { agent_.set_outdated(is_outdated); }
@@ -69,6 +70,9 @@ class RouteKeeper final : private control::Playout, private control::RouteClient
   }
   std::optional<LocalTime> last_arrival(const media::Stream& stream, Leg leg) const override {
     return receiver_.last_arrival(stream, leg);
+  }
+  std::optional<LocalTime> steady_since(const media::Stream& stream, Leg leg) const override {
+    return receiver_.steady_since(stream, leg);
   }
   bool has_same_last_packet(const media::Stream& stream) const override {
     return receiver_.has_same_last_packet(stream);

@@ -75,6 +75,8 @@ class MediaThread : public MediaPlatform {
 
   /// Gives the task a turn soon. Never waits.
   virtual void wake() = 0;
+  /// The same, but a standby sleeps on.
+  virtual void hurry() = 0;
 
   /// So many packets, coming and going, may have to wait on each leg while the task is held up.
   virtual void make_room_for(std::size_t packets) = 0;

@@ -28,6 +28,11 @@ std::optional<platform::DiskEvent> Store::poll(LocalTime) {
   return event;
 }
 
+void Store::wake_with(const std::function<void()>& wake) {
+  const std::scoped_lock lock(mutex_);
+  wake_ = wake;
+}
+
 Store::Notice Store::notice() const {
   const std::scoped_lock lock(mutex_);
   Notice notice = notice_;
@@ -52,9 +57,12 @@ std::optional<Transaction> Store::await_commit(Duration longest, const std::stop
 }
 
 void Store::tell(platform::DiskEvent event) {
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (is_fence(event)) waiting_.reset();
   untold_.push_back(std::move(event));
+  const std::function<void()> wake = wake_;
+  lock.unlock();  // the woken thread may take this one's core, and needs the lock
+  if (wake) wake();
 }
 
 void Store::publish(Notice notice) {

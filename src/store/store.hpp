@@ -29,6 +29,7 @@ class Store final : public platform::Disk {
 
   void commit(Transaction transaction, LocalTime now) override;
   std::optional<platform::DiskEvent> poll(LocalTime now) override;
+  void wake_with(const std::function<void()>& wake) override;
   void set_deaf(bool deaf) override { deaf_ = deaf; }
 
   /// Soon and always, which also gives the office its turns.
@@ -54,6 +55,7 @@ class Store final : public platform::Disk {
   std::condition_variable_any work_;
   std::optional<Transaction> waiting_;
   std::deque<platform::DiskEvent> untold_;
+  std::function<void()> wake_;
   Notice notice_;
   std::string alias_;
   std::atomic<bool> deaf_ = false;

@@ -863,7 +863,12 @@ TEST_F(Words, ADiskThatFillsBetweenARouteAndItsReceiptIsNamedAndHoldsItUpNoLonge
     int left = writes;
     disk.full = left == 0;
     model.on_synced = [&](NodeId node) { disk.full |= node == 0 && --left == 0; };
-    const Reply reply = ask(add(0, 4, 1 + writes), 2s);
+    // A route is saved apart from its receipt only if its stream is slow to come.
+    model.silent_streams = {static_cast<StreamId>(1 + writes)};
+    const std::string id = ask(add(0, 4, 1 + writes), 50ms).id;
+    model.silent_streams.clear();
+    model.run_for(1950ms);
+    const Reply reply = desk().reply(id).value();
     EXPECT_EQ(reply.outcome, Outcome::pending);
     EXPECT_THAT(reply.reason, HasSubstr("the disk is full")) << writes;
     model.on_synced = nullptr;

@@ -23,8 +23,7 @@ TEST(AMailbox, KeepsNoUnmuteOfASavedMuteWithoutThePatchThatCameFirst) {
   }
   Outputs outputs(2);
   EXPECT_EQ(mailbox.entries_for_any_show(outputs).size(), 2);
-  outputs[1].mutable_settings()->Resize(static_cast<int>(Setting::mute), 0);
-  outputs[1].add_settings(1);
+  outputs[1].settings()[Setting::mute] = 1;
   EXPECT_EQ(mailbox.entries_for_any_show(outputs).size(), 1);
 }
 

@@ -18,7 +18,7 @@ class OneTable : public testing::Test {
 
   void take_show() {
     proto::Op op;
-    std::set<StreamKey> streams;
+    Streams streams;
     for (const auto& [key, source] : table.sources()) streams.insert(key);
     ++requests;
     set_show(op, requests << 32, requests, plant, device, streams);

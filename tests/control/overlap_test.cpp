@@ -28,6 +28,12 @@ TEST(DualLegProof, IsSeenBetweenLongPacketsOnSkewedLegsOnlyByTheSamePacket) {
   EXPECT_EQ(overlap.see({kStart + 10ms, kStart + 11ms}, true), kStart + 10ms);
 }
 
+TEST(DualLegProof, IsSeenAtTheFirstLookAfterALongRestIfTheLaterLegNeverPaused) {
+  const PerLeg<std::optional<LocalTime>> last{kStart + 8ms, kStart + 8300us};
+  EXPECT_EQ(DualLegProof(kAudio).see(last, false, {kStart, kStart}), kStart + 8ms);
+  EXPECT_FALSE(DualLegProof(kAudio).see(last, false, {kStart, kStart + 8300us}));
+}
+
 TEST(DualLegProof, IsNotSeenWhenBlueBeginsOnlyAfterRedHasDied) {
   DualLegProof overlap(kAudio);
   const LocalTime change = kStart + 20ms;

@@ -74,12 +74,12 @@ TEST_F(NextVersion, AnOutputThatIsRemovedAndAddedAgainIsNewThoughACueIsStillOpen
   louder.mutable_patch()->mutable_edits(0)->set_setting(static_cast<std::uint32_t>(Setting::gain));
   louder.mutable_patch()->mutable_edits(0)->set_value(600);
   run(louder);
-  ASSERT_FALSE(table.outputs()[7].settings().empty());
+  ASSERT_NE(table.outputs()[7].settings(), OutputSettings{});
   for (const std::uint16_t outputs : {4, 8}) {
     device.outputs = outputs;
     take_show();
   }
-  EXPECT_TRUE(table.outputs()[7].settings().empty());
+  EXPECT_EQ(table.outputs()[7].settings(), OutputSettings{});
 }
 
 TEST_F(NextVersion, ANarrowerBackupStaysOnTheOutputsThatItStillHasChannelsFor) {
@@ -178,7 +178,7 @@ class RandomVersions : public NextVersion {
 
   void expect_outputs(const Outputs& wanted, std::uint64_t seed) {
     const Outputs found = table.outputs();
-    const auto fields_of = [](const proto::Output& it) {
+    const auto fields_of = [](const OutputState& it) {
       return std::tuple(it.stream(), it.channel(), it.delay(), it.backup(), it.backup_channel());
     };
     for (std::size_t each = 0; each < wanted.size(); ++each)

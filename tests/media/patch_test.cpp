@@ -245,6 +245,21 @@ TEST_F(Patch, ProofOfArrivalIsForOneLegAndIgnoresStaleCopies) {
   EXPECT_EQ(bench.receiver.last_arrival(spare.stream, Leg::red), std::nullopt);
 }
 
+TEST_F(Patch, ALegIsSteadyFromItsFirstPacketAfterAPause) {
+  bench.receiver.prepare({&spare, 1});
+  const auto deliver = [&](std::initializer_list<int> packets) {
+    for (const int each : packets) {
+      bench.deliver(bench.sent(each), Leg::red, spare.stream,
+                    ReceiverBench::bytes_of(spare.stream, bench.origin + each));
+      bench.run_until(bench.sent(each) + 1us);
+    }
+    return bench.receiver.steady_since(spare.stream, Leg::red);
+  };
+  EXPECT_EQ(deliver({10, 11, 14}), LocalTime{bench.sent(10).ns});
+  EXPECT_EQ(deliver({19, 20}), LocalTime{bench.sent(19).ns});
+  EXPECT_EQ(bench.receiver.steady_since(spare.stream, Leg::blue), std::nullopt);
+}
+
 TEST(ARouteThatWaits, ReportsWhatItRefusedBeforeItsSenderStartedAgainUnderTheRightId) {
   for (const bool has_refused : {false, true}) {
     ReceiverBench bench;

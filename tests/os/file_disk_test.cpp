@@ -54,6 +54,19 @@ class RealDisk : public testing::Test {
   DiskEvent last;
 };
 
+TEST_F(RealDisk, WakesItsNodeOnceItsAnswerIsThere) {
+  std::atomic<bool> is_woken = false;
+  FileDisk disk(path);
+  disk.wake_with([&] {
+    is_woken = true;
+    is_woken.notify_one();
+  });
+  await(disk);
+  disk.commit({{"value", Blob(40, 1)}}, {});
+  is_woken.wait(false);
+  EXPECT_TRUE(std::holds_alternative<DiskCommitted>(disk.poll({}).value()));
+}
+
 TEST_F(RealDisk, IsRefusedToASecondNodeAlsoAfterItHasBeenRewritten) {
   FileDisk first(path);
   await(first);

@@ -172,7 +172,7 @@ void list_playing(const Plant& plant, const Mirror& mirror, const RouteLister& l
 std::vector<ListedOutput> list_settings(const Outputs& outputs, const Outputs& reported) {
   std::vector<ListedOutput> listed;
   listed.reserve(outputs.size());
-  for (const proto::Output& output : outputs) {
+  for (const OutputState& output : outputs) {
     const OutputSettings settings = settings_of(output);
     const bool is_pending = listed.size() < reported.size() && settings_of(reported[listed.size()]) != settings;
     listed.push_back({settings, static_cast<std::int32_t>(output.delay()), is_pending, output.patched_by()});

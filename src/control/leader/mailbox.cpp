@@ -46,7 +46,7 @@ void Mailbox::push(Entry entry, std::size_t outputs) {
   insert(end_++, std::move(entry), outputs);
 }
 
-std::vector<Mailbox::Entry> Mailbox::entries_for_any_show(std::span<const proto::Output> saved) const {
+std::vector<Mailbox::Entry> Mailbox::entries_for_any_show(std::span<const OutputState> saved) const {
   const auto is_setting = [](const proto::Edit& it) { return it.verb() == proto::Edit::SET; };
   const auto mutes = [](const proto::Edit& it) { return it.value() != 0; };
   std::vector<Entry> kept;

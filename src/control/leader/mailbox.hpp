@@ -47,7 +47,7 @@ class Mailbox {
   bool empty() const { return entries_.empty(); }
 
   /// The entries that mean the same under any version of the show, and are safe to run without the others.
-  std::vector<Entry> entries_for_any_show(std::span<const proto::Output> saved) const;
+  std::vector<Entry> entries_for_any_show(std::span<const OutputState> saved) const;
   /// The other entries are versions of the show.
   std::size_t requests() const { return requests_; }
   std::size_t weight() const { return weight_; }

@@ -146,8 +146,8 @@ std::optional<Table> Mirror::routes_at(std::optional<ShowTime> time) const {
   return draft;
 }
 
-std::set<StreamKey> Mirror::streams_of(const proto::Op& op) const {
-  std::set<StreamKey> streams;
+Streams Mirror::streams_of(const proto::Op& op) const {
+  Streams streams;
   for (const proto::Edit& edit : op.patch().edits()) streams.insert(edit.route().stream());
   const auto& taken_in = table_.show().routes();
   for (const proto::Route& route : op.show().routes()) {
@@ -166,8 +166,8 @@ std::set<StreamKey> Mirror::streams_of(const proto::Op& op) const {
   return streams;
 }
 
-std::set<StreamKey> Mirror::streams() const {
-  std::set<StreamKey> streams = joined_streams(table_);
+Streams Mirror::streams() const {
+  Streams streams = table_.joined_streams();
   for (const auto& [number, entry] : mailbox_.entries()) {
     if (entry.admitted) streams.merge(streams_of(entry.op));
   }

@@ -58,9 +58,9 @@ class Mirror {
   std::optional<Table> routes_at(std::optional<ShowTime> time) const;
 
   /// The streams that it takes from the network now, and all that it has been admitted to.
-  std::set<StreamKey> streams() const;
+  Streams streams() const;
   /// Those that `op` would have it join.
-  std::set<StreamKey> streams_of(const proto::Op& op) const;
+  Streams streams_of(const proto::Op& op) const;
 
   const StatusLink& link() const { return link_; }
   StatusLink& link() { return link_; }

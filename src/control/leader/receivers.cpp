@@ -188,7 +188,7 @@ void Receivers::learn_sources(const Mirror& mirror) const {
   for (const Table* table :
        {&mirror.table(), brings_foreign_source(mirror.mailbox()) ? &mirror.outlook() : &mirror.table()}) {
     for (auto each = table->sources().rbegin(); each != table->sources().rend() && is_foreign_key(each->first); ++each)
-      plant_.learn({each->second});
+      plant_.learn({*each->second});
   }
 }
 

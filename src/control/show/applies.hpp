@@ -75,8 +75,8 @@ class Applies {
   /// What such a version is to patch at one receiver.
   struct Patching {
     std::set<std::uint32_t> outputs;
-    std::set<StreamKey> streams;  ///< of its routes in the file
-    bool is_weighed = false;      ///< the running show knows how much room those take
+    Streams streams;          ///< of its routes in the file
+    bool is_weighed = false;  ///< the running show knows how much room those take
   };
   const std::map<Uid, Patching>& being_patched() const { return being_patched_; }
 

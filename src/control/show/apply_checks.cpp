@@ -48,7 +48,7 @@ bool is_the_crews_too(const Table& table, const media::Stream& stream, const Fee
     return it->fired() == 0 && std::ranges::any_of(it->edits(), has_it, &proto::Edit::route);
   };
   if (std::ranges::any_of(table.shares(), in_scene) || std::ranges::any_of(table.cues(), is_armed)) return true;
-  for (media::OutputId index = 0; const proto::Output& output : table.outputs()) {
+  for (media::OutputId index = 0; const OutputState& output : table.outputs()) {
     const Feeds here = within(feeds, {index++, 1});
     if (output.stream() != key && output.backup() != key) continue;
     if (here.empty()) return true;
@@ -66,7 +66,7 @@ Verdict check_foreign_streams(const ApplyFacts& facts, const ApplyCase& asked) {
     if (!same_in(asked.next.plant, mirror.device())) continue;
     for (const Table* table : {&mirror.table(), &mirror.outlook()}) {
       for (const auto& each : table->sources()) {
-        const Source& source = each.second;
+        const Source& source = *each.second;
         if (!is_foreign_key(each.first)) continue;
         const auto is_rival = [&](const Plant::Stream& own) {
           return !own.removed && ((!restores && own.source.name == source.name) ||
@@ -94,7 +94,7 @@ Verdict check_foreign_streams(const ApplyFacts& facts, const ApplyCase& asked) {
 /// Only a reset may make one, of a device that is known to have no settings.
 Verdict check_settings(const ApplyFacts& facts, const ApplyCase& asked) {
   if (apply_of(asked).kind == ApplyShow::Kind::keep || is_of_a_restore(apply_of(asked))) return {};
-  const auto is_set = [](const proto::Output& output) { return settings_of(output) != OutputSettings{}; };
+  const auto is_set = [](const OutputState& output) { return settings_of(output) != OutputSettings{}; };
   for (const Member& heir : asked.next.members) {
     if (heir.removed || heir.role != Member::Role::device || facts.mirrors.contains(heir.uid)) continue;
     for (const auto& [uid, mirror] : facts.mirrors) {

@@ -247,7 +247,7 @@ void note_altered(const Table& table, const Plant& next, const Plant::Device& de
   Outputs altered = later.outputs();
   altered.resize(before.size());
   for (std::size_t index = 0; index < before.size(); ++index) {
-    proto::Output& its = altered[index];
+    OutputState& its = altered[index];
     if (!same_source(its, before[index]) || (its.delay() == before[index].delay() && same_backup(its, before[index])))
       silence(its);
   }
@@ -344,7 +344,7 @@ Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& 
     note_altered(table, next, *device, part);
   // What a pending request has removed, or an armed change is to bring, does not play in the outlook.
   Streams others = mirror.streams();
-  for (const proto::Output& output : table.outputs()) others.erase(output.stream());
+  for (const OutputState& output : table.outputs()) others.erase(output.stream());
   streams.merge(others);
   if (part.has_precedence()) note_earlier(facts, mirror, table, *part.mutable_precedence());
   if (before != after || !part.added().empty() || loses) part.set_proof(proto::ApplyPart::ALTERED);

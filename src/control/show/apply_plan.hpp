@@ -28,7 +28,7 @@ struct ApplyPlan {
 };
 
 /// The removed receivers that may still be playing these streams, and so keep their room on the links.
-using Leaving = std::map<Uid, std::set<StreamKey>>;
+using Leaving = std::map<Uid, Streams>;
 
 /// It changes nothing.
 ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next,

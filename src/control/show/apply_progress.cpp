@@ -77,7 +77,7 @@ std::string save_waits_for(const proto::ShowReceipt& apply, const proto::ApplyPa
 bool has_given_way_to_a_keep(const proto::Precedence& apply, const proto::ShowPart& file, const Outputs& outputs) {
   return apply.keeps_routes() && std::ranges::any_of(apply.outputs(), [&](std::uint32_t index) {
            if (index >= outputs.size() || outputs[index].stream() == 0) return false;
-           const proto::Output& own = outputs[index];
+           const OutputState& own = outputs[index];
            return std::ranges::none_of(file.routes(), [&](const proto::Route& route) {
              const std::uint32_t offset = index - route.output();
              return index >= route.output() && offset < route.count() && own.stream() == route.stream() &&
@@ -162,7 +162,7 @@ void ApplyProgress::prove(const proto::ShowReceipt& apply, const proto::ApplyPar
   if (table.show().number() < apply.version() || !mirror.is_saved()) return wait("it has not saved it yet");
   const ShowSwitch& made = status->show_switch;
   const Outputs outputs = table.outputs();
-  const bool is_silent = status->playing.empty() && std::ranges::none_of(outputs, &proto::Output::stream);
+  const bool is_silent = status->playing.empty() && std::ranges::none_of(outputs, &OutputState::stream);
   if (made.version < apply.version() && !is_silent)
     return wait(status->time ? "it has not switched yet" : "it has no show time yet");
   if (apply.emergency()) progress.outcome = Outcome::unprotected;

@@ -9,12 +9,11 @@
 
 #include "base/result.hpp"
 #include "control/plant.hpp"
+#include "control/table/streams.hpp"
 #include "control/telemetry.hpp"
 #include "media/catch_up_limits.hpp"
 
 namespace corvane::control {
-
-using Streams = std::set<StreamKey>;
 
 /// A stream crosses a link once, however many want it there. Devices and streams that the plant lacks count for
 /// nothing.

@@ -43,6 +43,7 @@ class Attachment {
   /// A report may tell of the table as it was at snapshot() once publish() is called: when the disk has it, or cannot.
   void snapshot();
   void publish();
+  bool is_as_at_snapshot() const { return session() != 0 && !has_news_; }
   bool has_news() const { return session() != 0 && (has_news_ || snapshot_); }
 
   std::uint64_t reports_sent() const { return report_.sequence(); }

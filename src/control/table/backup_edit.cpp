@@ -49,10 +49,10 @@ Result<> give_backup(const proto::Edit& edit, Span span, const Table& table, Out
 
 }  // namespace
 
-void set_backup(proto::Output& output, StreamKey stream, std::uint32_t channel) {
+void set_backup(OutputState& output, StreamKey stream, std::uint32_t channel) {
   output.set_backup(stream);
   output.set_backup_channel(stream == 0 ? 0 : channel);
-  output.clear_on_backup();
+  output.set_on_backup(false);
 }
 
 Result<> run_backup_edit(const proto::Edit& edit, Span span, const Table& table, Outputs& outputs,
@@ -60,11 +60,11 @@ Result<> run_backup_edit(const proto::Edit& edit, Span span, const Table& table,
   const proto::Route& route = edit.route();
   if (edit.verb() == proto::Edit::BACKUP) return give_backup(edit, span, table, outputs, set);
   for (int index = span.first; index < span.end(); ++index) {
-    proto::Output& output = outputs[index];
+    OutputState& output = outputs[index];
     if (output.backup() == 0) continue;
     set[index] = true;
     if (edit.verb() == proto::Edit::REMOVE_BACKUP) set_backup(output);
-    if (edit.verb() == proto::Edit::REVERT) output.clear_on_backup();
+    if (edit.verb() == proto::Edit::REVERT) output.set_on_backup(false);
     if (edit.verb() == proto::Edit::FAIL_OVER && output.stream() == route.stream() && output.backup() == route.backup())
       output.set_on_backup(true);
   }
@@ -93,12 +93,12 @@ void BackupSelection::restore(Outputs& after, const std::vector<bool>& sourced) 
   if (on_backup_.empty()) return;
   Outputs patched(after.size());
   for (std::size_t index = 0; index < after.size(); ++index) {
-    if (sourced[index]) (patched[index] = after[index]).clear_on_backup();
+    if (sourced[index]) (patched[index] = after[index]).set_on_backup(false);
   }
   for (const Span span : route_spans(patched)) {
     const auto route = std::span(after).subspan(span.first, span.count);
-    if (std::ranges::none_of(route, &proto::Output::on_backup)) continue;
-    for (proto::Output& output : route) output.set_on_backup(true);
+    if (std::ranges::none_of(route, &OutputState::on_backup)) continue;
+    for (OutputState& output : route) output.set_on_backup(true);
   }
 }
 

@@ -9,12 +9,12 @@ inline bool is_backup_edit(const proto::Edit& edit) {
   return edit.verb() >= proto::Edit::BACKUP && edit.verb() <= proto::Edit::FAIL_OVER;
 }
 
-inline bool same_backup(const proto::Output& one, const proto::Output& other) {
+inline bool same_backup(const OutputState& one, const OutputState& other) {
   return one.backup() == other.backup() && one.backup_channel() == other.backup_channel();
 }
 
 /// Zero is none. The first source is then selected.
-void set_backup(proto::Output& output, StreamKey stream = 0, std::uint32_t channel = 0);
+void set_backup(OutputState& output, StreamKey stream = 0, std::uint32_t channel = 0);
 
 /// Runs such an edit on the outputs of `span` that it applies to, and marks those in `set`. It does all or nothing.
 Result<> run_backup_edit(const proto::Edit& edit, Span span, const Table& table, Outputs& outputs,
@@ -30,7 +30,7 @@ class BackupSelection {
   void restore(Outputs& after, const std::vector<bool>& sourced) const;
 
  private:
-  std::map<std::size_t, proto::Output> on_backup_;
+  std::map<std::size_t, OutputState> on_backup_;
 };
 
 /// A version of the show is narrowing the stream of a cue's BACKUP edit, which is still to mean the same channels.

@@ -32,7 +32,7 @@ inline void complete_converted_show(Table& table, const proto::Op& version) {
   const std::uint64_t id = table.show().id();
   if (table.show().number() != 0 || (id != kConvertedWithoutFileRoutes && id != kConvertedWithFileRoutes)) return;
   Outputs outputs = table.pages(Table::Kind::kOutputs);
-  for (proto::Output& output : outputs) {
+  for (OutputState& output : outputs) {
     if (output.stream() == 0 && output.delay() == table.show().delay()) output.set_delay(next.delay());
   }
   table.put_pages(Table::Kind::kOutputs, outputs);

@@ -7,7 +7,7 @@
 
 #include "base/ids.hpp"
 #include "base/time.hpp"
-#include "media/stream.hpp"
+#include "media/packet_time.hpp"
 
 namespace corvane::control {
 
@@ -21,7 +21,9 @@ class DualLegProof {
   }
 
   /// Give it the last arrivals, about once a millisecond. Returns a time after which both legs carried the stream.
-  std::optional<LocalTime> see(PerLeg<std::optional<LocalTime>> last, bool is_same_packet = false) {
+  /// A lane that rests shows only some arrivals, and `steady_since` then vouches for those in between.
+  std::optional<LocalTime> see(PerLeg<std::optional<LocalTime>> last, bool is_same_packet = false,
+                               PerLeg<std::optional<LocalTime>> steady_since = {}) {
     for (const Leg leg : kLegs) {
       if (last[leg] != last_[leg]) before_[leg] = last_[leg];
     }
@@ -31,6 +33,7 @@ class DualLegProof {
 
     // Skewed legs: one must have delivered between two deliveries of the other.
     const Leg later = last.red > last.blue ? Leg::red : Leg::blue;
+    if (steady_since[later] && steady_since[later] <= last[other(later)]) return last[other(later)];
     const std::optional<LocalTime> before = before_[later];
     if (before && *last[later] - *before <= longest_pause_) {
       if (before <= last[other(later)]) return before;
@@ -52,7 +55,7 @@ class DualLegProof {
 
   static constexpr Duration kSamePacket = 100us;
 
-  Duration longest_pause_ = 4ms;
+  Duration longest_pause_ = media::kLongestPause;
   PerLeg<std::optional<LocalTime>> last_;
   PerLeg<std::optional<LocalTime>> before_;
   std::optional<Bracket> bracket_;

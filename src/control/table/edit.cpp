@@ -20,8 +20,8 @@ Span span_of(std::size_t first, std::size_t end) {
 /// A route has one delay and one backup, so outputs that differ in those are in different routes.
 bool continues(const Outputs& outputs, std::size_t index) {
   if (index == 0 || index >= outputs.size()) return false;
-  const proto::Output& before = outputs[index - 1];
-  const proto::Output& output = outputs[index];
+  const OutputState& before = outputs[index - 1];
+  const OutputState& output = outputs[index];
   return output.continues() && output.stream() != 0 && output.stream() == before.stream() &&
          output.channel() == before.channel() + 1 && output.delay() == before.delay() &&
          output.backup() == before.backup() && output.on_backup() == before.on_backup() &&
@@ -84,7 +84,7 @@ void run(const proto::Edit& edit, Span span, bool is_recall, Outputs& outputs) {
   const bool joins_below = stays_joined(span.first, span.first - 1);
   const bool joins_above = stays_joined(span.end(), span.end());
   for (int index = span.first; index < span.end(); ++index) {
-    proto::Output& output = outputs[index];
+    OutputState& output = outputs[index];
     const bool is_fed = names_stream(edit);
     if (route.has_delay()) output.set_delayed_by(names_delay ? edit.tag() : edit.tag() & ~1U);
     if (route.has_delay()) output.set_delay(route.delay());
@@ -118,7 +118,7 @@ EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs) {
   BackupSelection selection(outputs);
   result.adjusted.resize(outputs.size());
   const bool is_recall = !edits.empty() && edits[0].verb() == proto::Edit::CLEAR;
-  std::map<std::size_t, proto::Output> spared;
+  std::map<std::size_t, OutputState> spared;
   for (std::size_t index = 0; is_recall && !edits[0].overrides_lock() && index < outputs.size(); ++index) {
     if (is_locked(outputs[index])) spared[index] = outputs[index];
   }
@@ -139,7 +139,7 @@ EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs) {
       continue;
     }
     if (edit.verb() == proto::Edit::SET) {
-      for (proto::Output& output : std::span(outputs).subspan(span->first, span->count))
+      for (OutputState& output : std::span(outputs).subspan(span->first, span->count))
         put_setting(output, static_cast<Setting>(edit.setting()), edit.value());
       std::fill_n(result.adjusted.begin() + span->first, span->count, true);
       result.settings |= 1U << edit.setting();
@@ -149,7 +149,7 @@ EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs) {
     std::fill_n(result.set.begin() + span->first, span->count, true);
     if (edit.verb() != proto::Edit::DELAY) std::fill_n(result.sourced.begin() + span->first, span->count, true);
   }
-  for (proto::Output& output : outputs) {
+  for (OutputState& output : outputs) {
     if (output.stream() == kCut) silence(output);
   }
   selection.restore(outputs, result.sourced);
@@ -163,7 +163,7 @@ EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs) {
   return result;
 }
 
-bool differs(const proto::Output& one, const proto::Output& other) {
+bool differs(const OutputState& one, const OutputState& other) {
   return !same_source(one, other) || !same_backup(one, other) || (one.stream() != 0 && one.delay() != other.delay());
 }
 
@@ -171,11 +171,11 @@ Result<> refuse_tone_on_muted(const Table& table, std::size_t output) {
   return fail("output {} of {} is muted: unmute it first", output + 1, table.show().name());
 }
 
-void silence(proto::Output& output) {
-  if (output.stream() != 0) output.clear_patched_by();
-  output.clear_stream();
-  output.clear_channel();
-  output.clear_continues();
+void silence(OutputState& output) {
+  if (output.stream() != 0) output.set_patched_by(0);
+  output.set_stream(0);
+  output.set_channel(0);
+  output.set_continues(false);
   set_backup(output);
 }
 

@@ -25,7 +25,7 @@ struct EditResult {
 EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs);
 
 /// In their sources, or in the delay of those.
-bool differs(const proto::Output& one, const proto::Output& other);
+bool differs(const OutputState& one, const OutputState& other);
 
 Result<> refuse_tone_on_muted(const Table& table, std::size_t output);
 
@@ -37,9 +37,9 @@ inline bool names_stream(const proto::Edit& edit) {
 constexpr std::uint32_t tag_of(RequestKey request) { return static_cast<std::uint32_t>(request) | 1U; }
 
 /// Whether an edit gave the output its delay. A recall or a restore only brings a delay back, and leaves an even tag.
-inline bool has_named_delay(const proto::Output& output) { return (output.delayed_by() & 1U) != 0; }
+inline bool has_named_delay(const OutputState& output) { return (output.delayed_by() & 1U) != 0; }
 /// The tag of the last request to set the output's delay, or zero.
-inline std::uint32_t delay_tag(const proto::Output& output) {
+inline std::uint32_t delay_tag(const OutputState& output) {
   return output.delayed_by() == 0 ? 0 : tag_of(output.delayed_by());
 }
 
@@ -49,7 +49,7 @@ constexpr Version version_at(media::SampleTime sample) {
 }
 
 /// The output keeps its settings.
-void silence(proto::Output& output);
+void silence(OutputState& output);
 
 proto::Route make_route(Span outputs, StreamKey stream = 0, std::uint32_t channel = 0);
 proto::Edit make_edit(proto::Edit::Verb verb, const proto::Route& route);
@@ -57,7 +57,7 @@ proto::Edit make_edit(proto::Edit::Verb verb, const proto::Route& route);
 /// The outputs of each route, in order.
 std::vector<Span> route_spans(const Outputs& outputs);
 
-inline bool same_source(const proto::Output& one, const proto::Output& other) {
+inline bool same_source(const OutputState& one, const OutputState& other) {
   return one.stream() == other.stream() && one.channel() == other.channel();
 }
 

@@ -189,7 +189,7 @@ void OutputDriver::add_early_falls(const Table& table, const proto::Cue& cue) {
   }
 }
 
-void OutputDriver::add_ceiling(std::size_t index, const proto::Output& wanted, media::OutputLevel asked,
+void OutputDriver::add_ceiling(std::size_t index, const OutputState& wanted, media::OutputLevel asked,
                                const Switcher& switcher, LocalTime now) {
   if (index == asked_.size()) asked_.push_back(asked);
   Ceiling ceiling{ceiling_between(std::exchange(asked_[index], asked), asked), switcher.tails().played_out(index)};

@@ -102,7 +102,7 @@ class OutputDriver {
   LocalTime first_heard(RequestKey request) const;
   bool is_before(const EarlyMute& mute, const proto::Op& op, LocalTime accepted) const;
   void add_early_falls(const Table& table, const proto::Cue& cue);
-  void add_ceiling(std::size_t index, const proto::Output& wanted, media::OutputLevel asked, const Switcher& switcher,
+  void add_ceiling(std::size_t index, const OutputState& wanted, media::OutputLevel asked, const Switcher& switcher,
                    LocalTime now);
   void drop_ceilings(const Table& table, const Switcher& switcher, LocalTime now);
   OutputSettings held_down(std::size_t index, OutputSettings settings) const;

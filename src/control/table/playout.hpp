@@ -22,6 +22,7 @@ class Playout {
   /// Once patched(). It is later than patch() said if the engine had played past that. Empty if that cannot happen.
   virtual std::optional<media::SampleTime> patch_stamp() const { return std::nullopt; }
   virtual std::optional<LocalTime> last_arrival(const media::Stream& stream, Leg leg) const = 0;
+  virtual std::optional<LocalTime> steady_since(const media::Stream& /*stream*/, Leg /*leg*/) const { return {}; }
   /// True if both legs are known to have brought the same packet last.
   virtual bool has_same_last_packet(const media::Stream& /*stream*/) const { return false; }
   virtual std::optional<LocalTime> last_refusal(const media::Stream& stream) const = 0;

@@ -17,7 +17,7 @@ constexpr char kSwitching[] = "it is switching";
 
 bool has_one_leg(const Source& source) { return media::is_foreign(source.stream.id) && !source.stream.has_two_legs(); }
 
-StreamKey selected(const proto::Output& output) { return output.on_backup() ? output.backup() : output.stream(); }
+StreamKey selected(const OutputState& output) { return output.on_backup() ? output.backup() : output.stream(); }
 
 template <class Visit>
 void for_each_output(const Receipt& receipt, std::size_t outputs, const Visit& visit) {
@@ -100,7 +100,7 @@ bool ReceiptProver::is_proved(const Table& table, const Outputs& outputs, const 
                               Receipt& receipt) {
   std::set<StreamKey> streams;
   for_each_output(receipt, outputs.size(), [&](std::size_t index) {
-    const proto::Output& output = outputs[index];
+    const OutputState& output = outputs[index];
     for (const StreamKey stream : {selected(output), receipt.gives_backup() ? output.backup() : 0}) {
       if (receipt.withdraws() == 0 && table.source(stream)) streams.insert(stream);
     }

@@ -44,7 +44,7 @@ Table table_of(const RouteClientSettings& settings) {
     if (!table.source(stream_key(route.stream))) table.put(Source{name, route.stream});
     if (route.backup) table.put(Source{backup_name, route.backup->stream});
     for (int each = 0; each < route.channels && route.output + each < settings.outputs; ++each) {
-      proto::Output& output = outputs[route.output + each];
+      OutputState& output = outputs[route.output + each];
       output.set_stream(stream_key(route.stream));
       output.set_channel(route.first_channel + each);
       output.set_continues(each > 0);
@@ -69,13 +69,11 @@ std::vector<RequestKey> scheduled_cues(const Table& table) {
 void end_swaps_since(const Outputs& before, Table& table) {
   const Outputs after = table.outputs();
   Outputs outgoing = table.outgoing();
-  const auto is_same = [](const proto::Output& one, const proto::Output& other) {
-    return one.stream() == other.stream();
-  };
+  const auto is_same = [](const OutputState& one, const OutputState& other) { return one.stream() == other.stream(); };
   for (const auto [first, count] : route_spans(after)) {
     const bool is_unchanged = first + count <= std::ssize(before) &&
                               std::equal(&after[first], &after[first] + count, &before[first], is_same);
-    if (!is_unchanged) std::fill_n(outgoing.begin() + first, count, proto::Output{});
+    if (!is_unchanged) std::fill_n(outgoing.begin() + first, count, OutputState{});
   }
   table.put_pages(Kind::kOutgoing, outgoing);
 }
@@ -203,7 +201,7 @@ void RouteClient::tell(TableChange change) const {
 
 void RouteClient::name_streams(const Table& table) const {
   if (!observer_) return;
-  for (const auto& [key, source] : table.sources()) observer_->stream_named(source);
+  for (const auto& [key, source] : table.sources()) observer_->stream_named(*source);
 }
 
 void RouteClient::note_new_table(TableCause cause) {
@@ -227,6 +225,14 @@ void RouteClient::note_change(TableChange change) {
     if (kind == Kind::kOutputs || kind == Kind::kCue || kind == Kind::kShow) driver_.note_change();
   }
   if (!keys.empty()) tell(change);
+}
+
+/// The same, for a change whose save may wait for the proof.
+void RouteClient::note_step_of_edit(TableChange change, LocalTime now) {
+  const bool was_holding = window_.holds(table_, now);
+  const bool may_hold = was_holding || (attachment_.is_as_at_snapshot() && is_proving(now));
+  note_change(change);
+  if (may_hold) window_.hold(table_, was_holding);
 }
 
 /// Settings come first, since they bring the latency.
@@ -322,7 +328,9 @@ void RouteClient::take(proto::Op op, LocalTime now, std::optional<media::SampleT
   must_follow_ |= change.done && !op.has_save() && !op.has_erase() && !op.has_close();
   if (!gave_way.empty() || keeps_routes(op)) change.done = false;
   change.gave_way = gave_way;
-  note_change(change);
+  const bool awaits_proof = EditWindow::is_plain(op) && receipt && receipt->result() == proto::Receipt::PENDING;
+  if (awaits_proof) window_.open(now);
+  awaits_proof ? note_step_of_edit(change, now) : note_change(change);
   tell_folded(cues);
 }
 
@@ -382,7 +390,10 @@ LocalTime RouteClient::run(LocalTime now, const std::optional<Timeline>& clock) 
   wait_.run(switcher_, clock);
   note_switches(now, sample);
   next_run_ = std::min(next_run_, save(now));
-  if (inbox_.is_new && !table_.open_receipts().empty()) health_.refresh(now);
+  if (!window_.holds(table_, now)) {
+    if (switcher_.take_change()) health_.hurry();
+    if (inbox_.is_new && !table_.open_receipts().empty()) health_.refresh(now);
+  }
   next_run_ = std::min(next_run_, health_.run(now, clock));
   next_run_ = std::min(next_run_, report(now));
   if (stirred_) next_run_ = std::min(next_run_, now + 100us);
@@ -439,14 +450,13 @@ LocalTime RouteClient::drive_outputs(LocalTime now) {
 }
 
 void RouteClient::note_switches(LocalTime now, std::optional<media::SampleTime> sample) {
-  if (switcher_.take_change()) health_.hurry();
   const std::vector<Span> takeovers = switcher_.take_takeovers();
   if (must_follow_) return;
   if (!takeovers.empty()) {
     Outputs outgoing = table_.outgoing();
-    for (const Span span : takeovers) std::fill_n(outgoing.begin() + span.first, span.count, proto::Output{});
+    for (const Span span : takeovers) std::fill_n(outgoing.begin() + span.first, span.count, OutputState{});
     table_.put_pages(Kind::kOutgoing, outgoing);
-    note_change();
+    note_step_of_edit({TableCause::other}, now);
   }
   must_prove_ |= switcher_.take_news();
   if (sample && std::exchange(must_prove_, false)) {
@@ -561,6 +571,7 @@ LocalTime RouteClient::save(LocalTime now) {
     attachment_.snapshot();
     attachment_.publish();
   }
+  if (window_.holds(table_, now) && now < health_.save_due()) return std::min(window_.held_until(), health_.save_due());
   if (disk_ != Disk::open || is_saving_) return LocalTime::never();
   if (table_.is_saved() && now < health_.save_due()) return health_.save_due();
   if (now < save_after_) return *save_after_;

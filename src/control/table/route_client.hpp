@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "control/table/attachment.hpp"
+#include "control/table/edit_window.hpp"
 #include "control/table/health_reporter.hpp"
 #include "control/table/receipt_prover.hpp"
 #include "control/table/table_wait.hpp"
@@ -72,6 +73,9 @@ class RouteClient {
     if (std::exchange(is_outdated_, is_outdated) != is_outdated) must_follow_ = stirred_ = true;
   }
 
+  /// An edit has just been taken, and its acknowledgement waits for news of the streams.
+  bool is_proving(LocalTime now) const { return window_.is_open(now) && !table_.open_receipts().empty(); }
+
   /// Show time has jumped by this much, as when two times meet.
   void renumber(Duration by);
 
@@ -106,6 +110,7 @@ class RouteClient {
   void hear(proto::Ops&& ops);
   void note_new_table(TableCause cause);
   void note_change(TableChange change = {TableCause::other});
+  void note_step_of_edit(TableChange change, LocalTime now);
   void tell(TableChange change) const;
   void name_streams(const Table& table) const;
   bool has_settings_of(const proto::ShowPart& show) const;
@@ -134,6 +139,7 @@ class RouteClient {
   OutputDriver driver_;
   ReceiptProver prover_;
   HealthReporter health_;
+  EditWindow window_;
   bool glanced_ = false;
   std::optional<Order> order_;
 

@@ -7,17 +7,17 @@
 namespace corvane::control {
 namespace {
 
-void put_step_of_restore(proto::Output& output, Setting step, std::uint32_t tag) {
+void put_step_of_restore(OutputState& output, Setting step, std::uint32_t tag) {
   const bool is_muted = setting_of(output, Setting::mute) != 0;
   if (step == Setting::restore_begins && is_muted) {
     output.set_unmuted_by(tag);
   } else if (step == Setting::restore_mutes) {
-    output.set_is_restoring(true);
+    output.settings().is_restoring = true;
     if (is_muted) return;
     put_setting(output, Setting::mute, 1);
     output.set_unmuted_by(tag);
   } else if (step == Setting::restore_ends && output.unmuted_by() == 0) {
-    output.clear_is_restoring();
+    output.settings().is_restoring = false;
   } else if (step == Setting::restore_ends && output.unmuted_by() == tag) {
     put_setting(output, Setting::mute, 0);
   }
@@ -25,26 +25,11 @@ void put_step_of_restore(proto::Output& output, Setting step, std::uint32_t tag)
 
 }  // namespace
 
-std::int32_t setting_of(const proto::Output& output, Setting setting) {
-  const int index = static_cast<int>(setting);
-  return index < output.settings_size() ? output.settings(index) : 0;
-}
-
-OutputSettings settings_of(const proto::Output& output) {
-  OutputSettings settings{.is_restoring = output.is_restoring()};
-  for (std::size_t each = 0; each < kKeptSettings; ++each)
-    settings.values[each] = static_cast<std::int16_t>(setting_of(output, static_cast<Setting>(each)));
-  return settings;
-}
-
-void put_setting(proto::Output& output, Setting setting, std::int32_t value) {
+void put_setting(OutputState& output, Setting setting, std::int32_t value) {
   if (setting >= Setting::tone) return put_step_of_restore(output, setting, static_cast<std::uint32_t>(value));
-  if (setting == Setting::mute) output.clear_unmuted_by();
-  if (setting == Setting::mute && value == 0) output.clear_is_restoring();
-  auto& values = *output.mutable_settings();
-  values.Resize(kKeptSettings, 0);
-  values[static_cast<int>(setting)] = value;
-  while (!values.empty() && values[values.size() - 1] == 0) values.RemoveLast();
+  if (setting == Setting::mute) output.set_unmuted_by(0);
+  if (setting == Setting::mute && value == 0) output.settings().is_restoring = false;
+  output.settings()[setting] = static_cast<std::int16_t>(value);
 }
 
 Result<> check_setting(Setting setting, std::int32_t value) {
@@ -95,7 +80,7 @@ bool has_changed_settings(const proto::Receipt& receipt, const Outputs& before, 
     const std::size_t end = std::min(std::size_t{range.first()} + range.count(), before.size());
     for (std::size_t index = range.first(); index < end; ++index) {
       if (index >= after.size()) return true;
-      if (has_set(receipt, Setting::restore_mutes) && before[index].is_restoring() &&
+      if (has_set(receipt, Setting::restore_mutes) && before[index].settings().is_restoring &&
           setting_of(before[index], Setting::mute) > setting_of(after[index], Setting::mute))
         return true;
       for (std::size_t each = 0; each < kKeptSettings; ++each) {

@@ -7,10 +7,10 @@
 
 namespace corvane::control {
 
-std::int32_t setting_of(const proto::Output& output, Setting setting);
-OutputSettings settings_of(const proto::Output& output);
-void put_setting(proto::Output& output, Setting setting, std::int32_t value);
-inline bool is_locked(const proto::Output& output) { return setting_of(output, Setting::lock) != 0; }
+inline std::int32_t setting_of(const OutputState& output, Setting setting) { return output.settings()[setting]; }
+inline OutputSettings settings_of(const OutputState& output) { return output.settings(); }
+void put_setting(OutputState& output, Setting setting, std::int32_t value);
+inline bool is_locked(const OutputState& output) { return setting_of(output, Setting::lock) != 0; }
 
 /// The errors are for people.
 Result<> check_setting(Setting setting, std::int32_t value);

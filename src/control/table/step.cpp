@@ -54,13 +54,13 @@ Outputs outputs_for(const Table& table, const proto::Op& op) {
 Outputs sounding(Outputs outputs, const Outputs& outgoing) {
   for (const Span span : route_spans(outputs)) {
     const auto old = std::span(outgoing).subspan(span.first, span.count);
-    if (std::ranges::any_of(old, &proto::Output::stream)) std::ranges::copy(old, outputs.begin() + span.first);
+    if (std::ranges::any_of(old, &OutputState::stream)) std::ranges::copy(old, outputs.begin() + span.first);
   }
   return outputs;
 }
 
 /// Whether `next` brings no stream in place of the one that `old` sounds. To take a backup away brings none.
-bool gives_way_at_once(const proto::Output& old, const proto::Output& next) {
+bool gives_way_at_once(const OutputState& old, const OutputState& next) {
   if (old.stream() != next.stream()) return old.stream() == 0;
   return !old.on_backup() || old.backup() == next.backup() || (next.backup() == 0 && same_source(old, next));
 }
@@ -80,8 +80,8 @@ Outputs outgoing_under(const Outputs& outputs, const Outputs& heard, const std::
 std::vector<bool> differences(const Outputs& one, const Outputs& other) {
   std::vector<bool> found(std::max(one.size(), other.size()));
   for (std::size_t index = 0; index < found.size(); ++index) {
-    const proto::Output& a = index < one.size() ? one[index] : proto::Output::default_instance();
-    const proto::Output& b = index < other.size() ? other[index] : proto::Output::default_instance();
+    const OutputState& a = index < one.size() ? one[index] : kBlankOutput;
+    const OutputState& b = index < other.size() ? other[index] : kBlankOutput;
     found[index] = differs(a, b);
   }
   return found;
@@ -117,7 +117,7 @@ struct Before {
 Outputs with_unnamed_delays(Outputs outputs, const Receipt& request, const Outputs& next) {
   const std::uint32_t tag = tag_of(request.request());
   for (std::size_t index = 0; index < std::min(outputs.size(), next.size()); ++index) {
-    proto::Output& output = outputs[index];
+    OutputState& output = outputs[index];
     if (output.patched_by() == tag && delay_tag(output) != tag) output.set_delay(next[index].delay());
   }
   return outputs;
@@ -263,9 +263,9 @@ Result<> save(Table& table, const proto::Op& op, Receipt& receipt) {
     Edits edits;
     edits.Add(make_edit(proto::Edit::CLEAR, {}));
     for (const proto::Route& route : op.save().routes().routes()) edits.Add(make_edit(proto::Edit::ADD, route));
-    for (proto::Output& output : outputs) {
+    for (OutputState& output : outputs) {
       output.set_delay(kUnnamed);
-      output.clear_settings();
+      output.settings().values = {};
     }
     if (const EditResult result = run_edits(edits, table, outputs); !result.trouble.empty())
       return fail("{}", result.trouble);
@@ -274,7 +274,7 @@ Result<> save(Table& table, const proto::Op& op, Receipt& receipt) {
   row.set_id(key_of(scene));
   row.mutable_share()->set_scene(scene);
   for (const Span span : route_spans(outputs)) {
-    const proto::Output& first = outputs[span.first];
+    const OutputState& first = outputs[span.first];
     proto::Route& route = *row.mutable_share()->add_routes() = make_route(span, first.stream(), first.channel());
     if (first.delay() != kUnnamed) route.set_delay(first.delay());
     route.set_backup(first.backup());
@@ -514,20 +514,6 @@ std::vector<std::pair<const proto::Cue*, Change>> armed_changes(const Table& tab
   return changes;
 }
 
-std::set<StreamKey> joined_streams(const Table& table) {
-  std::set<StreamKey> streams;
-  // A withdrawal would bring back what a fired cue has replaced, so that keeps its room until the cue is closed.
-  for (const Kind kind : {Kind::kOutputs, Kind::kOutgoing, Kind::kCue}) {
-    for (const proto::Row* row : table.rows(kind)) {
-      for (const proto::Output& output : row->outputs().outputs()) streams.insert({output.stream(), output.backup()});
-      for (const proto::Output& output : row->outgoing().outputs()) streams.insert({output.stream(), output.backup()});
-      for (const proto::Edit& edit : row->cue().edits()) streams.insert({edit.route().stream(), edit.route().backup()});
-    }
-  }
-  streams.erase(0);
-  return streams;
-}
-
 Feeds sounding_feeds(const Table& table) { return table.feeds(sounding(table.outputs(), table.outgoing())); }
 
 Forecast forecast(const Table& table, media::SampleTime at) {
@@ -548,7 +534,7 @@ Outputs outputs_of(const Table& table, const proto::Share& share) {
   proto::Op op;
   op.set_recall(share.scene());
   Outputs outputs = table.outputs();
-  for (proto::Output& output : outputs) output.clear_settings();
+  for (OutputState& output : outputs) output.settings().values = {};
   run_edits(edits_of(table, op), table, outputs);
   return outputs;
 }
@@ -617,7 +603,7 @@ StreamKey name_source(proto::Op& op, const Source& source) {
 }
 
 void set_show(proto::Op& op, std::uint64_t id, std::uint64_t number, const Plant& plant, const Plant::Device& device,
-              const std::set<StreamKey>& streams) {
+              const Streams& streams) {
   op.clear_sources();
   op.set_file_patching(static_cast<std::uint32_t>(device.file_patching));
   proto::ShowPart& show = *op.mutable_show() = {};
@@ -629,7 +615,7 @@ void set_show(proto::Op& op, std::uint64_t id, std::uint64_t number, const Plant
   show.set_first_display(device.displays.first);
   show.set_displays(device.displays.count);
   show.set_delay(device.delay_samples);
-  std::set<StreamKey> named = streams;
+  Streams named = streams;
   const auto name = [&](StreamId stream) {
     const Source& source = plant.stream(stream).source;
     if (media::is_foreign(stream)) name_source(op, source);

@@ -36,9 +36,6 @@ bool has_armed_change(const Table& table);
 /// What each armed cue will do, in order of time.
 std::vector<std::pair<const proto::Cue*, Change>> armed_changes(const Table& table);
 
-/// The streams that the receiver joins: those of its routes, its outgoing routes and its cues.
-std::set<StreamKey> joined_streams(const Table& table);
-
 /// Its routes, but the outgoing ones in place of each that waits for its stream.
 Feeds sounding_feeds(const Table& table);
 
@@ -82,6 +79,6 @@ StreamKey name_source(proto::Op& op, const Source& source);
 
 /// Gives `op` a version of the show, for a table that will have at most these streams when it runs.
 void set_show(proto::Op& op, std::uint64_t id, std::uint64_t number, const Plant& plant, const Plant::Device& device,
-              const std::set<StreamKey>& streams);
+              const Streams& streams);
 
 }  // namespace corvane::control

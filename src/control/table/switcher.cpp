@@ -133,7 +133,7 @@ void Switcher::join(media::SampleTime at, LocalTime now) {
   };
   for (const media::Route& route : routes) {
     await(route.selected()).replaces |=
-        std::ranges::any_of(std::span(then.outgoing).subspan(route.output, route.channels), &proto::Output::stream);
+        std::ranges::any_of(std::span(then.outgoing).subspan(route.output, route.channels), &OutputState::stream);
     // A route that is playing may need its new backup from the very first sample.
     if (route.backup && watched_.contains(stream_key(route.selected())) && legs_arriving(route.selected(), now) == 0)
       await(route.unselected());
@@ -190,7 +190,7 @@ void Switcher::patch(media::SampleTime from, LocalTime now) {
   std::vector<media::Route> routes = table_->routes(then.outputs);
   for (const media::Route& route : routes) {
     const auto old = std::span(then.outgoing).subspan(route.output, route.channels);
-    if (std::ranges::none_of(old, &proto::Output::stream)) continue;
+    if (std::ranges::none_of(old, &OutputState::stream)) continue;
     if (either_source(route, [&](const media::Stream& it) { return has_come(it, now); })) {
       takeovers_.push_back(feed_of(route).outputs);
       continue;
@@ -259,7 +259,10 @@ LocalTime Switcher::prove(LocalTime now) {
     const PerLeg<std::optional<LocalTime>> last{playout_.last_arrival(each.stream, Leg::red),
                                                 playout_.last_arrival(each.stream, Leg::blue)};
     raise(each.proof.on_one, each.proved_on_one, std::max(last.red, last.blue));
-    raise(each.proof.on_both, each.proved_on_both, each.legs.see(last, playout_.has_same_last_packet(each.stream)));
+    const PerLeg<std::optional<LocalTime>> since{playout_.steady_since(each.stream, Leg::red),
+                                                 playout_.steady_since(each.stream, Leg::blue)};
+    raise(each.proof.on_both, each.proved_on_both,
+          each.legs.see(last, playout_.has_same_last_packet(each.stream), since));
     if (each.proof.on_both >= proof_from_) continue;
     const int legs = legs_arriving(each.stream, now);
     changed_ |= std::exchange(each.legs_arriving, legs) > legs;

@@ -57,6 +57,12 @@ bool may_have_forked(const proto::TableHead& one, const proto::TableHead& other)
   return reaches_back && std::ranges::count(higher.lineage(), lower.stamp().session()) == 0;
 }
 
+Table::Stored::Stored(proto::Row given) : row(std::move(given)), digest(digest_of(encode(row))) {
+  const auto& outputs = (row.has_outputs() ? row.outputs() : row.outgoing()).outputs();
+  page = Outputs(outputs.begin(), outputs.end());
+  if (row.has_source()) source = std::make_unique<Source>(from_mapped<Source>(row.source()).value_or(Source{}));
+}
+
 const proto::Row* Table::find(Kind kind, std::uint64_t id) const {
   const auto found = rows_.find({kind, id});
   return found == rows_.end() ? nullptr : &found->second->row;
@@ -81,11 +87,10 @@ const proto::ShowPart& Table::show() const {
 
 Outputs Table::pages(Kind kind) const {
   Outputs outputs(show().outputs());
-  for (const proto::Row* row : rows(kind)) {
-    std::size_t index = row->id() * kPageSize;
-    for (const proto::Output& output : (kind == Kind::kOutputs ? row->outputs() : row->outgoing()).outputs()) {
-      if (index < outputs.size()) outputs[index++] = output;
-    }
+  for (auto each = rows_.lower_bound({kind, 0}); each != rows_.end() && each->first.first == kind; ++each) {
+    const Outputs& page = each->second->page;
+    const std::size_t first = std::min(each->first.second * kPageSize, outputs.size());
+    std::copy_n(page.data(), std::min(page.size(), outputs.size() - first), outputs.data() + first);
   }
   return outputs;
 }
@@ -96,15 +101,17 @@ void Table::put_pages(Kind kind, const Outputs& outputs) {
   }
   for (std::size_t first = 0; first < outputs.size(); first += kPageSize) {
     const auto page = std::span(outputs).subspan(first, std::min(kPageSize, outputs.size() - first));
-    if (std::ranges::all_of(page, [](const proto::Output& it) { return it.ByteSizeLong() == 0; })) {
+    if (std::ranges::all_of(page, [](const OutputState& it) { return it == kBlankOutput; })) {
       erase(kind, first / kPageSize);
       continue;
     }
+    const auto old = rows_.find({kind, first / kPageSize});
+    if (old != rows_.end() && std::ranges::equal(old->second->page, page)) continue;
     proto::Row row;
     row.set_id(first / kPageSize);
-    (kind == Kind::kOutputs ? row.mutable_outputs() : row.mutable_outgoing())
-        ->mutable_outputs()
-        ->Add(page.begin(), page.end());
+    proto::OutputPage& stored = *(kind == Kind::kOutputs ? row.mutable_outputs() : row.mutable_outgoing());
+    stored.mutable_outputs()->Reserve(static_cast<int>(page.size()));
+    for (const OutputState& output : page) output.write_to(*stored.add_outputs());
     put(std::move(row));
   }
 }
@@ -118,9 +125,11 @@ Outputs Table::outputs_before(std::uint64_t rank) const {
 }
 
 std::vector<media::Route> Table::routes(const Outputs& outputs) const {
+  const std::vector<Span> spans = route_spans(outputs);
   std::vector<media::Route> routes;
-  for (const Span span : route_spans(outputs)) {
-    const proto::Output& first = outputs[span.first];
+  routes.reserve(spans.size());
+  for (const Span span : spans) {
+    const OutputState& first = outputs[span.first];
     const Source* its = source(first.stream());
     if (!its || first.channel() + span.count > channels_of(its->stream)) continue;
     routes.push_back({its->stream, static_cast<std::uint16_t>(first.channel()), span.count, span.first,
@@ -185,7 +194,14 @@ std::span<const Uid> Table::receivers(const proto::Receipt& receipt) const {
 
 const Source* Table::source(StreamKey stream) const {
   const auto found = sources_.find(stream);
-  return found == sources_.end() ? nullptr : &found->second;
+  return found == sources_.end() ? nullptr : found->second;
+}
+
+Streams Table::joined_streams() const {
+  Streams streams;
+  streams.reserve(joins_.size());
+  for (const auto& [stream, count] : joins_) streams.insert(streams.end(), stream);
+  return streams;
 }
 
 std::uint64_t Table::digest_of_sound() const {
@@ -201,6 +217,7 @@ Table Table::draft() const {
   copy.rows_.insert(rows_.begin(), rows_.lower_bound({Kind::kReceivers, 0}));
   copy.share_count_ = share_count_;
   copy.sources_ = sources_;
+  copy.joins_ = joins_;
   copy.references_ = references_;
   for (const std::uint64_t id : open_) copy.set({Kind::kReceipt, id}, rows_.at({Kind::kReceipt, id}));
   return copy;
@@ -211,25 +228,29 @@ proto::TableHead& Table::edit_head() {
   return head_;
 }
 
-/// Counts a row in, or with a `step` of -1 out.
-void Table::index(const Stored& stored, int step) {
+void Table::count_references(const Stored& stored, int step) {
   const proto::Row& row = stored.row;
   const auto refer = [&](Kind kind, std::uint64_t id) {
     if (id == 0 || (references_[{kind, id}] += step) > 0) return;
     references_.erase({kind, id});
     maybe_unused_.insert({kind, id});
   };
-  edit_head().set_checksum(step > 0 ? head_.checksum() + stored.digest : head_.checksum() - stored.digest);
   const auto refer_to_sources = [&](const auto& fed) {
-    refer(Kind::kSource, fed.stream());
-    refer(Kind::kSource, fed.backup());
+    for (const StreamKey stream : {fed.stream(), fed.backup()}) {
+      refer(Kind::kSource, stream);
+      if (stream != 0 && !row.has_share() && (joins_[stream] += step) == 0) joins_.erase(stream);
+    }
   };
-  std::ranges::for_each(row.outputs().outputs(), refer_to_sources);
-  std::ranges::for_each(row.outgoing().outputs(), refer_to_sources);
+  std::ranges::for_each(stored.page, refer_to_sources);
   for (const proto::Edit& edit : row.cue().edits()) refer_to_sources(edit.route());
   std::ranges::for_each(row.share().routes(), refer_to_sources);
   refer(Kind::kReceivers, row.receipt().receivers());
+}
 
+/// Counts a row in, or with a `step` of -1 out.
+void Table::index(const Stored& stored, int step) {
+  const proto::Row& row = stored.row;
+  edit_head().set_checksum(step > 0 ? head_.checksum() + stored.digest : head_.checksum() - stored.digest);
   auto& by_age = receipts_by_age_[row.receipt().result() == proto::Receipt::NO_PART ? 1 : 0];
   if (row.has_share()) share_count_ += step;
   if (step < 0) {
@@ -238,7 +259,7 @@ void Table::index(const Stored& stored, int step) {
     if (row.has_receipt()) by_age.erase({age_of(row.receipt()), row.id()});
     return;
   }
-  if (row.has_source()) sources_[row.id()] = from_mapped<Source>(row.source()).value_or(Source{});
+  if (row.has_source()) sources_[row.id()] = stored.source.get();
   if (row.has_source() || row.has_receivers()) maybe_unused_.insert({row.kind_case(), row.id()});
   if (row.has_receipt() && !is_closed(row.receipt())) open_.insert(row.id());
   if (row.has_receipt() && has_ended(row.receipt())) by_age.insert({age_of(row.receipt()), row.id()});
@@ -248,7 +269,10 @@ void Table::index(const Stored& stored, int step) {
 bool Table::set(Key key, std::shared_ptr<const Stored> stored) {
   const auto old = rows_.find(key);
   if (old == rows_.end() ? !stored : stored && stored->digest == old->second->digest) return false;
+  // First, so that what both rows name is not dropped and added again.
+  if (stored) count_references(*stored, 1);
   if (old != rows_.end()) {
+    count_references(*old->second, -1);
     index(*old->second, -1);
     rows_.erase(old);
   }
@@ -263,8 +287,7 @@ bool Table::set(Key key, std::shared_ptr<const Stored> stored) {
 void Table::put(proto::Row row) {
   if (!is_valid(row)) return;
   const Key key{row.kind_case(), row.id()};
-  const std::uint64_t digest = digest_of(encode(row));
-  if (set(key, std::make_shared<Stored>(Stored{std::move(row), digest}))) changed_.insert(key);
+  if (set(key, std::make_shared<Stored>(std::move(row)))) changed_.insert(key);
 }
 
 void Table::put(const proto::Receipt& receipt) {
@@ -333,7 +356,7 @@ bool Table::merge(const proto::TableDelta& delta) {
   }
   for (const proto::Row& row : delta.rows()) {
     if (!is_valid(row)) return false;
-    changes[{row.kind_case(), row.id()}] = std::make_shared<Stored>(Stored{row, digest_of(encode(row))});
+    changes[{row.kind_case(), row.id()}] = std::make_shared<Stored>(row);
   }
   std::uint64_t checksum = head_.checksum();
   for (const auto& [key, stored] : changes) {

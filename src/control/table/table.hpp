@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <boost/container/flat_map.hpp>
 #include <compare>
 #include <cstdint>
 #include <map>
@@ -18,6 +19,8 @@
 #include "base/result.hpp"
 #include "control/request.hpp"
 #include "control/table/feed.hpp"
+#include "control/table/output_state.hpp"
+#include "control/table/streams.hpp"
 #include "control/table/table.pb.h"
 
 namespace corvane::control {
@@ -43,9 +46,6 @@ inline bool is_for(const proto::Receipt& receipt, std::uint64_t digest) {
   return receipt.digest() == 0 || receipt.digest() == digest ||
          (receipt.has_legacy_parts() && receipt.digest() == 1 + digest % 127);
 }
-
-/// One for each output of the receiver.
-using Outputs = std::vector<proto::Output>;
 
 class Table {
  public:
@@ -89,8 +89,12 @@ class Table {
   const std::set<std::uint64_t>& open_receipts() const { return open_; }  ///< by their rows' ids
 
   /// Every stream that any row names.
-  const std::map<StreamKey, Source>& sources() const { return sources_; }
+  using Sources = boost::container::flat_map<StreamKey, const Source*>;
+  const Sources& sources() const { return sources_; }
   const Source* source(StreamKey stream) const;
+  /// Those that the receiver takes from the network, or will by a cue. A withdrawal would bring back what a fired cue
+  /// has replaced, so that counts until the cue is closed.
+  Streams joined_streams() const;
 
   const proto::Row* find(Kind kind, std::uint64_t id) const;
   std::vector<const proto::Row*> rows(Kind kind) const;
@@ -139,18 +143,25 @@ class Table {
   void end_save() { saving_.clear(); }
 
  private:
+  /// A valid row, with what is dear to work out from it. Drafts share it.
   struct Stored {
+    explicit Stored(proto::Row given);
+
     proto::Row row;
     std::uint64_t digest = 0;
+    Outputs page;
+    std::unique_ptr<const Source> source;
   };
 
   bool set(Key key, std::shared_ptr<const Stored> stored);
+  void count_references(const Stored& stored, int step);
   void index(const Stored& stored, int step);
 
   proto::TableHead head_;
   std::map<Key, std::shared_ptr<const Stored>> rows_;
-  std::map<StreamKey, Source> sources_;
-  std::map<Key, int> references_;  ///< to sources and lists of receivers
+  Sources sources_;
+  boost::container::flat_map<StreamKey, int> joins_;  ///< the references to sources, but for those of shares
+  boost::container::flat_map<Key, int> references_;   ///< to sources and lists of receivers
   std::set<Key> maybe_unused_;
   std::set<std::uint64_t> open_;
   /// By version and id. Those of requests in which it had no part are counted apart, so that they push no others out.

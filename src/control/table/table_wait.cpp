@@ -17,7 +17,7 @@ void TableWait::before_change(const Table& table) {
   }
   if (was_routed_) return;
   was_routed_.emplace();
-  for (const proto::Output& output : outputs) was_routed_->push_back(output.stream() != 0);
+  for (const OutputState& output : outputs) was_routed_->push_back(output.stream() != 0);
 }
 
 void TableWait::before_cue(const Table& table, media::SampleTime now) {

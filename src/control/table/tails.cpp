@@ -68,7 +68,7 @@ void Tails::note_hold(LocalTime now) {
   }
 }
 
-bool Tails::is_losing_a_source(std::size_t output, const proto::Output& wanted) const {
+bool Tails::is_losing_a_source(std::size_t output, const OutputState& wanted) const {
   const Sources next{
       {{wanted.stream(), wanted.channel()}, {wanted.backup(), wanted.backup_channel(), 0, wanted.on_backup()}}};
   return output < outputs_.size() && (outputs_[output].is_losing_a_source || loses_any(outputs_[output].sources, next));

@@ -23,7 +23,7 @@ class Tails {
   void note_hold(LocalTime now);
 
   /// True if the output must lose a source to play `wanted`, or a patch that takes one away has yet to take hold.
-  bool is_losing_a_source(std::size_t output, const proto::Output& wanted) const;
+  bool is_losing_a_source(std::size_t output, const OutputState& wanted) const;
   /// When the sources that the output has lost have played out.
   LocalTime played_out(std::size_t output) const;
   /// When the output would fall silent if its route were cut at `now`.

@@ -33,7 +33,7 @@ class Remains {
  public:
   Remains(const Table& table, const proto::Op& op) : show_(op.show()) {
     for (const auto& [key, source] : table.sources()) {
-      if (is_foreign_key(key)) streams_[key] = source.stream;
+      if (is_foreign_key(key)) streams_[key] = source->stream;
     }
     for (const mapped::Source& each : op.sources()) {
       const std::optional<Source> next = from_mapped<Source>(each);
@@ -158,13 +158,13 @@ proto::Route one_output(std::size_t index, StreamKey stream = 0, std::uint32_t c
   return make_route({static_cast<media::OutputId>(index), 1}, stream, channel);
 }
 
-proto::Edit delay_edit(std::size_t index, const proto::Output& wanted) {
+proto::Edit delay_edit(std::size_t index, const OutputState& wanted) {
   proto::Edit edit = make_edit(proto::Edit::DELAY, one_output(index));
   edit.mutable_route()->set_delay(wanted.delay());
   return edit;
 }
 
-proto::Edit backup_edit(std::size_t index, const proto::Output& wanted) {
+proto::Edit backup_edit(std::size_t index, const OutputState& wanted) {
   return make_edit(wanted.backup() == 0 ? proto::Edit::REMOVE_BACKUP : proto::Edit::BACKUP,
                    one_output(index, wanted.backup(), wanted.backup_channel()));
 }
@@ -198,7 +198,7 @@ Edits edits_towards(const Outputs& found, const Outputs& wanted) {
 void keep_result(Table& table, RequestKey request, const Outputs& result) {
   proto::Cue cue = *table.cue(request);
   for (proto::Edit& edit : edits_towards(table.outputs_before(cue.fired() + 1), result)) {
-    const proto::Output& output = result[edit.route().output()];
+    const OutputState& output = result[edit.route().output()];
     edit.set_tag(edit.verb() == proto::Edit::DELAY ? output.delayed_by() : output.patched_by());
     edit.set_overrides_lock(true);
     *cue.add_edits() = std::move(edit);
@@ -208,7 +208,7 @@ void keep_result(Table& table, RequestKey request, const Outputs& result) {
 
 /// What a file gives one output.
 struct FileOutput {
-  proto::Output output;
+  OutputState output;
   Span route{};  ///< all the outputs of the file's route that feeds it
 };
 using FileOutputs = std::vector<FileOutput>;
@@ -233,7 +233,7 @@ bool is_same_route(const FileOutput& was, const FileOutput& is) {
   return was.route == is.route && same_source(was.output, is.output);
 }
 
-bool plays(const proto::Output& own, const FileOutput& file) {
+bool plays(const OutputState& own, const FileOutput& file) {
   return own.stream() != 0 && same_source(own, file.output);
 }
 
@@ -310,9 +310,9 @@ class FileEdits {
 
   /// A route that has only the device's delay counts as naming none.
   bool takes_new_delay(std::uint32_t index) const {
-    const proto::Output& own = own_[index];
-    const proto::Output& was = was_[index].output;
-    const proto::Output& is = is_[index].output;
+    const OutputState& own = own_[index];
+    const OutputState& was = was_[index].output;
+    const OutputState& is = is_[index].output;
     if (own.delay() == is.delay() || later_.delayed.contains(index)) return false;
     if (is_[index].route.count == 0) return own.delay() == old_.delay() && (own.stream() == 0 || !has_named_delay(own));
     if (was_[index].route.count > 0 && was.delay() == is.delay()) return false;
@@ -323,10 +323,10 @@ class FileEdits {
 
   /// A backup that the crew has set stays, unless the file has a new one.
   void add_backup(std::uint32_t index) {
-    const proto::Output& own = own_[index];
-    const proto::Output& was = plays(own, was_[index]) ? was_[index].output : proto::Output::default_instance();
-    const proto::Output& is = is_[index].output;
-    const proto::Output& wanted = !same_backup(is, was) && (is.backup() != 0 || same_backup(own, was)) ? is : own;
+    const OutputState& own = own_[index];
+    const OutputState& was = plays(own, was_[index]) ? was_[index].output : kBlankOutput;
+    const OutputState& is = is_[index].output;
+    const OutputState& wanted = !same_backup(is, was) && (is.backup() != 0 || same_backup(own, was)) ? is : own;
     if (same_backup(wanted, own) && (!added_[index] || (wanted.backup() == 0 && is.backup() == 0))) return;
     edits_.Add(backup_edit(index, wanted));
   }
@@ -370,7 +370,7 @@ proto::ShowPart fit_to_show(Table& table, const proto::Op& op, std::uint64_t ran
   for (std::size_t index = old.outputs(); index < outputs.size(); ++index) outputs[index].set_delay(next.delay());
   // Settings belong to the outputs, and no file has them. Without them a muted output would sound, at full level.
   for (std::size_t index = 0; index < std::min(before_reset.size(), outputs.size()); ++index)
-    *outputs[index].mutable_settings() = before_reset[index].settings();
+    outputs[index].settings().values = before_reset[index].settings().values;
   table.put_pages(Kind::kOutputs, outputs);
   cut_cues_and_shares(table, remains, next.outputs() > 0);
   proto::Row row;
@@ -441,7 +441,8 @@ Edits edits_between(const Table& table, const proto::ShowPart& old, const proto:
 
 bool has_version_that_matters(const Table& table, const std::deque<proto::Op>& ops) {
   if (std::ranges::none_of(ops, &proto::Op::has_show)) return false;
-  std::map<StreamKey, Source> known(table.sources().begin(), table.sources().end());
+  std::map<StreamKey, Source> known;
+  for (const auto& [key, source] : table.sources()) known.emplace(key, *source);
   for (const proto::Op& op : ops) {
     std::map<StreamKey, Source> named;
     for (const mapped::Source& each : op.sources()) {
