@@ -99,6 +99,13 @@ std::size_t RecordingApi::mute_without_leader(const control::Request& request,
   return receivers;
 }
 
+std::size_t RecordingApi::mute_ahead(const control::Request& request, std::optional<control::ShowVersion> up_to) {
+  const std::size_t receivers = desk_.mute_ahead(request, up_to);
+  if (receivers == 0) return 0;
+  for (const control::OutputEdit& edit : std::get<control::Patch>(request.action).settings) record(edit);
+  return receivers;
+}
+
 std::optional<control::Reply> RecordingApi::reply(std::string_view id) const {
   std::optional<control::Reply> reply = desk_.reply(id);
   if (reply) record(*reply);

@@ -47,6 +47,8 @@ class RecordingApi final : public control::ControllerApi {
   void glance(NodeId device) override { desk_.glance(device); }
   bool lead() override;
   std::size_t mute_without_leader(const control::Request& request, std::optional<control::ShowVersion> up_to) override;
+  void run_long_work_with(control::LongWorkRunner runner) override { desk_.run_long_work_with(std::move(runner)); }
+  std::size_t mute_ahead(const control::Request& request, std::optional<control::ShowVersion> up_to) override;
   bool order(NodeId node, control::Order order) override;
   void keep_memo(const std::string& name, std::optional<std::string> text) override {
     desk_.keep_memo(name, std::move(text));

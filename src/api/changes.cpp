@@ -75,7 +75,7 @@ class Changes {
       mute_without_leader(call, sent);
     if (call.caller.role < Role::operator_) return submit_for_guest(call, sent);
     submit_with(
-        call, [sent](control::ControllerApi& desk) { return desk.submit(*sent); }, urgency);
+        call, [sent](control::ControllerApi& desk) { return desk.submit(*sent); }, urgency, {}, ahead_of(call, sent));
   }
 
   template <class Edit>
@@ -85,7 +85,7 @@ class Changes {
   }
 
   void submit_with(const Call& call, const std::function<Reply(control::ControllerApi&)>& submission,
-                   Urgency urgency = Urgency::usual, Duration waited = {}) {
+                   Urgency urgency = Urgency::usual, Duration waited = {}, ControllerQueue::MuteAhead ahead = {}) {
     const auto use = [=, this, wait = wait_of(call)](const Reply& reply) {
       const Duration patience = reply.order == 0 ? std::max(wait, kLeastWaitForRefusal) : wait;
       const bool needs_retry = reply.refusal == control::Refusal::id_reused;
@@ -94,7 +94,7 @@ class Changes {
       service_.server->after(kBetweenRetries,
                              [=, this] { submit_with(call, submission, urgency, waited + kBetweenRetries); });
     };
-    service_.ask_leader(call, submission, use, urgency);
+    service_.ask_leader(call, submission, use, urgency, std::move(ahead));
   }
 
   /// `unknown` is the status for a request that the leader does not have.
@@ -126,13 +126,25 @@ class Changes {
  private:
   using Key = std::pair<std::string, std::uint64_t>;
 
+  /// Whether the caller may send these mutes unsaved. For a guest that holds only up to the version that is `checked`.
+  bool may_send_unsaved(const Call& call, const control::Request& request,
+                        std::optional<control::ShowVersion>& checked) const {
+    if (call.caller.role >= Role::operator_) return true;
+    checked = service_.version;
+    return service_.version != 0 && check_zones(call.caller, request, service_.show);
+  }
+
+  ControllerQueue::MuteAhead ahead_of(const Call& call, const std::shared_ptr<const control::Request>& request) const {
+    std::optional<control::ShowVersion> checked;
+    if (urgency_of(*request) != Urgency::mute || call.caller.is_late || !may_send_unsaved(call, *request, checked))
+      return {};
+    return [request, checked](control::ControllerApi& desk) { desk.mute_ahead(*request, checked); };
+  }
+
   /// Does nothing at a leader. Only the first answer to a call is sent, and this one keeps the client trying.
   void mute_without_leader(const Call& call, const std::shared_ptr<const control::Request>& request) {
     std::optional<control::ShowVersion> checked;
-    if (call.caller.role < Role::operator_) {
-      if (service_.version == 0 || !check_zones(call.caller, *request, service_.show)) return;
-      checked = service_.version;
-    }
+    if (!may_send_unsaved(call, *request, checked)) return;
     const Urgency urgency = urgency_of(*request);
     const auto use = [call, urgency](std::size_t receivers) {
       if (receivers == 0) return;
@@ -151,14 +163,16 @@ class Changes {
   /// The zones are checked here, so the controller must not have gone on to another version of the show.
   void submit_for_guest(const Call& call, const std::shared_ptr<const control::Request>& request) {
     wait_of(call, 0);  // It may throw only while the router is calling.
-    service_.as_leader(call, [this, call, request] {
+    const auto check_and_submit = [this, call, request] {
       if (const Result<> allowed = check_zones(call.caller, *request, service_.show); !allowed)
         return call.refuse(403, allowed.error().message);
-      submit_with(call, [request, checked = service_.version](control::ControllerApi& desk) {
+      const auto submission = [request, checked = service_.version](control::ControllerApi& desk) {
         if (desk.show()->version == checked && !desk.may_have_old_show()) return desk.submit(*request);
         return Reply{.id = request->id, .outcome = Outcome::unavailable, .reason = "the show is changing; try again"};
-      });
-    });
+      };
+      submit_with(call, submission, Urgency::usual, {}, ahead_of(call, request));
+    };
+    service_.as_leader(call, check_and_submit, ahead_of(call, request));
   }
 
   void answer(const Call& call, Reply reply, const Json& rest = Json::object()) const {

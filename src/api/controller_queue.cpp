@@ -44,6 +44,16 @@ std::optional<ControllerQueue::Errand> ControllerQueue::take(const std::function
   return errand;
 }
 
+void ControllerQueue::send_mutes_ahead(control::ControllerApi& desk) {
+  std::vector<MuteAhead> mutes;
+  std::unique_lock lock(mutex_);
+  for (Errand& errand : waiting_) {
+    if (errand.ahead) mutes.push_back(std::exchange(errand.ahead, {}));
+  }
+  lock.unlock();
+  for (const MuteAhead& send : mutes) send(desk);
+}
+
 void ControllerQueue::pass_on_show(const control::ControllerApi& desk) {
   const std::shared_ptr<const control::StoredShow> show = desk.show();
   if (std::exchange(show_, show) != show) server_.post([this, show] { on_show_(*show); });

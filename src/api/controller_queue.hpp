@@ -17,19 +17,22 @@ class ControllerQueue {
  public:
   using ShowListener = std::function<void(const control::StoredShow&)>;
 
+  /// Sends the mute of a question that waits. See control::ControllerApi::mute_ahead().
+  using MuteAhead = std::function<void(control::ControllerApi&)>;
+
   /// `on_show` is called on the server's thread, before the first result or event from that version of the show.
   ControllerQueue(http::Server& server, ShowListener on_show) : server_(server), on_show_(std::move(on_show)) {}
 
   /// Has `question` put to the desk on the controller's thread, and then `use` given the result on the server's.
   /// A question should only copy. Results and events arrive in the order in which they happened.
   template <class Question, class Use>
-  void ask(Question question, Use use, Urgency urgency = Urgency::usual) {
+  void ask(Question question, Use use, Urgency urgency = Urgency::usual, MuteAhead ahead = {}) {
     auto run = [this, question = std::move(question), use = std::move(use)](control::ControllerApi& desk) mutable {
       auto result = question(desk);
       pass_on_show(desk);
       server_.post([result = std::move(result), use = std::move(use)]() mutable { use(std::move(result)); });
     };
-    add({std::move(run), urgency});
+    add({std::move(run), urgency, std::move(ahead)});
   }
 
   /// Whether a client's question may be added.
@@ -48,10 +51,14 @@ class ControllerQueue {
   /// back.
   void attend(control::ControllerApi& desk, const std::function<bool()>& must_wait);
 
+  /// On the controller's thread, while another does its long work. Each goes once.
+  void send_mutes_ahead(control::ControllerApi& desk);
+
  private:
   struct Errand {
     std::function<void(control::ControllerApi&)> run;
     Urgency urgency = Urgency::usual;
+    MuteAhead ahead;
   };
 
   void add(Errand errand);

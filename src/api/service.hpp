@@ -43,7 +43,8 @@ class Service {
 
   /// As ControllerQueue::ask(), but a controller that does not lead sends the caller to the one that does.
   template <class Question, class Use>
-  void ask_leader(const Call& call, Question question, Use use, Urgency urgency = Urgency::usual) {
+  void ask_leader(const Call& call, Question question, Use use, Urgency urgency = Urgency::usual,
+                  ControllerQueue::MuteAhead ahead = {}) {
     if (!hatch.has_room_for(urgency)) return call.refuse(503, "too many requests are waiting; try again");
     using Answer = tl::expected<std::invoke_result_t<Question, control::ControllerApi&>, control::Leadership>;
     hatch.ask(
@@ -54,14 +55,15 @@ class Service {
         [this, call, use = std::move(use)](Answer answer) {
           answer ? use(std::move(*answer)) : send_to_leader(call, answer.error());
         },
-        urgency);
+        urgency, std::move(ahead));
   }
 
   /// Calls `work` if this controller leads, and so has the stored show. Else sends the caller to the one that does.
   template <class Work>
-  void as_leader(const Call& call, Work work) {
+  void as_leader(const Call& call, Work work, ControllerQueue::MuteAhead ahead = {}) {
     ask_leader(
-        call, [](control::ControllerApi&) { return true; }, [work = std::move(work)](bool) { work(); });
+        call, [](control::ControllerApi&) { return true; }, [work = std::move(work)](bool) { work(); }, Urgency::usual,
+        std::move(ahead));
   }
 
   /// As ask_leader(), but answers 503 while the leader's show may be an old one, unless `old_will_do`.

@@ -27,6 +27,9 @@ class ControllerServices {
   /// On the controller's thread, between two turns, about once a millisecond. It never waits.
   virtual void attend(control::ControllerApi& desk) = 0;
 
+  /// On the controller's thread, while another does its long work: sends the mutes that wait. It never waits.
+  virtual void send_mutes_ahead(control::ControllerApi& desk) = 0;
+
   /// Has `wake` called, on any thread, when the store or the crew has something for the next turn.
   virtual void wake_with(const std::function<void()>& wake) = 0;
 };

@@ -227,6 +227,9 @@ struct KeysRetired {};
 /// that has become `unavailable` likewise.
 using Event = std::variant<Reply, TableChanged, DeviceIncident, Leadership, ShowChanged, KeysRetired>;
 
+/// Runs the work that it is given, and returns when that has.
+using LongWorkRunner = std::function<void(const std::function<void()>& work)>;
+
 /// Not for any thread but the controller's. Give the controller a turn after submit().
 class ControllerApi {
  public:
@@ -242,6 +245,12 @@ class ControllerApi {
   /// While it does not lead, sends a request's mutes unsaved. Returns to how many receivers, which is zero for other
   /// requests. A receiver whose show is later than `up_to` is left out, as it may be in another zone.
   virtual std::size_t mute_without_leader(const Request& request, std::optional<ShowVersion> up_to = {}) = 0;
+
+  /// A leader then hands `runner` whatever takes time in proportion to the plant. That may do it on another thread, and
+  /// meanwhile call mute_ahead() on this one, but nothing else.
+  virtual void run_long_work_with(LongWorkRunner runner) = 0;
+  /// Sends a request that only mutes, unsaved. It must be submitted afterwards. See mute_without_leader() for the rest.
+  virtual std::size_t mute_ahead(const Request& request, std::optional<ShowVersion> up_to = {}) = 0;
 
   /// How a request stands now, with what it waits for. Empty if the log does not have it.
   virtual std::optional<Reply> reply(std::string_view id) const = 0;

@@ -163,6 +163,10 @@ Result<> NodeRuntime::run(const StopCheck& stop) {
 void NodeRuntime::run_control(const StopCheck& stop) {
   os::wake_promptly();
   if (options_.probe != nullptr) options_.probe->place_thread(0);
+  if (services_ != nullptr) {
+    long_work_.emplace(network_.control_wake());
+    api_->run_long_work_with(std::bind_front(&NodeRuntime::run_long_work, this));
+  }
   while (!stop()) {
     const LocalTime now = clock_.now();
     network_.wait(witness_.now() + (std::min(wake_, now + (rests_ ? kControlRest : kLongestSleep)) - now),
@@ -201,6 +205,13 @@ void NodeRuntime::take_turn() {
   for (const Leg leg : kLegs) wake_ = std::min(wake_, network_.leg(leg).end_turn(clock_.now()));
   for (const auto& lane : lanes_) lane->mark_progress_if_stopped();
   records_.mark_progress(witness_.now());
+}
+
+void NodeRuntime::run_long_work(const std::function<void()>& work) {
+  long_work_->run(work, [this] {
+    services_->send_mutes_ahead(*api_);
+    for (const Leg leg : kLegs) network_.leg(leg).end_turn(clock_.now());
+  });
 }
 
 // While control is stopped, a device's outputs and its program cease to claim a lock. Its records must say so too.

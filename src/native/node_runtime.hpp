@@ -3,6 +3,7 @@
 
 #include "native/control_converters.hpp"
 #include "native/lane_threads.hpp"
+#include "native/long_work.hpp"
 #include "native/native_node.hpp"
 #include "native/node_storage.hpp"
 #include "native/request_recorder.hpp"
@@ -42,6 +43,7 @@ class NodeRuntime final : private Turn {
   void run_control(const StopCheck& stop);
   Sleep how_to_sleep() const;
   void take_turn();
+  void run_long_work(const std::function<void()>& work);
   void begin_turn();
   void check_links();
 
@@ -76,6 +78,7 @@ class NodeRuntime final : private Turn {
   LocalTime wake_;
   LocalTime counters_due_;
   std::optional<RequestRecorder> requests_;
+  std::optional<LongWork> long_work_;  ///< a controller's
   std::unique_ptr<platform::Host> host_;
 };
 

@@ -39,6 +39,19 @@ TEST_F(QuestionsThatWait, KeepAnUnmuteAheadOfALaterMute) {
   EXPECT_THAT(served, ElementsAre("recall", "unmute", "mute", "restore"));
 }
 
+TEST_F(QuestionsThatWait, HaveTheirMutesSentAheadOnceAndKeepTheirPlaces) {
+  int wakes = 0;
+  queue.wake_with([&] { ++wakes; });
+  add("unmute", Urgency::unmute);
+  queue.ask([this](control::ControllerApi&) { return served.emplace_back("mute"); }, [](const auto&) {}, Urgency::mute,
+            [this](control::ControllerApi&) { served.emplace_back("ahead"); });
+  EXPECT_EQ(wakes, 2);
+  queue.send_mutes_ahead(desk());
+  queue.send_mutes_ahead(desk());
+  attend(2);
+  EXPECT_THAT(served, ElementsAre("ahead", "unmute", "mute"));
+}
+
 TEST_F(QuestionsThatWait, LeaveRoomForAMute) {
   for (int each = 0; each < 10'000 && queue.has_room_for(Urgency::usual); ++each) add("recall");
   EXPECT_FALSE(queue.has_room_for(Urgency::usual));

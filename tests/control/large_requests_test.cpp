@@ -47,8 +47,11 @@ class LargeRequests : public AtTheDesk {
   std::uint64_t longest_turn_of(const Request& restore) {
     std::uint64_t most = 0;
     Reply reply{.reason = kBeingRead};
-    for (int tries = 0; tries < 100 && reply.reason == kBeingRead; ++tries)
-      most = std::max(most, work_of([&] { reply = desk().submit(restore); }));
+    for (int tries = 0; tries < 100 && reply.reason == kBeingRead; ++tries) {
+      beside_mutes = 0;
+      const std::uint64_t all = work_of([&] { reply = desk().submit(restore); });
+      most = std::max(most, all - beside_mutes);
+    }
     EXPECT_EQ(outcome_after(2s, reply), Outcome::acknowledged);
     return most;
   }
@@ -58,6 +61,8 @@ class LargeRequests : public AtTheDesk {
     armed.at = model.show_time() + 1h;
     return ask(armed);
   }
+
+  std::uint64_t beside_mutes = 0;  ///< the work that a test's runner of long work has been given
 };
 
 TEST_F(LargeRequests, AnEditIsServedWhileARestoreIsBeingRead) {
@@ -148,11 +153,81 @@ TEST_F(LargeRequests, ScenesMakeNoTurnOfAnApplyMuchLonger) {
   EXPECT_LT(work_of_an_apply(96), with_few * 2);
 }
 
-// tests/bugs/an-edit-of-the-show-holds-up-a-mute
-TEST_F(LargeRequests, DISABLED_NoTurnOfAnApplyIsMuchLongerThanThatOfOneEdit) {
+TEST_F(LargeRequests, NoTurnOfAnApplyKeepsMutesWaitingMuchLongerThanThatOfOneEdit) {
   const Blob file = model.edited_file([&](Plant& plant) { plant.devices[0].delay_samples = 48; });
   const std::uint64_t one_edit = longest_turn_of(request(add(0, 2, 1)));
+  desk().run_long_work_with([&](const std::function<void()>& work) { beside_mutes += work_of(work); });
   EXPECT_LT(longest_turn_of(request(ApplyShow{file})), one_edit * 10);
+}
+
+class MutesPastLongWork : public LargeRequests {
+ protected:
+  Request mute(const std::string& racks, std::int32_t value = 1) {
+    return request(Patch{.settings = {{racks, 0, 1, Setting::mute, value}}});
+  }
+  bool is_muted(int which) { return model.node(which).settings[0][Setting::mute] != 0; }
+
+  /// Calls `meanwhile` as each piece of long work begins. That work takes 5 ms, in which the controller has no turn.
+  void beside_long_work(std::function<void()> meanwhile) {
+    desk().run_long_work_with([this, meanwhile = std::move(meanwhile)](const std::function<void()>& work) {
+      meanwhile();
+      model.controller().frozen = true;
+      model.run_for(5ms);
+      model.controller().frozen = false;
+      work();
+    });
+  }
+};
+
+TEST_F(MutesPastLongWork, SoundAtEachStageOfAnApplyAndThenRunAsUsual) {
+  std::vector<Request> mutes;
+  beside_long_work([&] {
+    const int which = static_cast<int>(mutes.size());
+    EXPECT_TRUE(which == 0 || is_muted(which - 1));
+    EXPECT_EQ(desk().mute_ahead(mutes.emplace_back(mute(rack(which)))), 1);
+  });
+  const Blob file = model.edited_file([&](Plant& plant) { plant.devices[0].delay_samples = 48; });
+  ASSERT_EQ(ask(ApplyShow{file}, 2s).outcome, Outcome::acknowledged);
+  EXPECT_GE(mutes.size(), 3) << "it is planned, compiled once it has committed, and queued for each receiver";
+  desk().run_long_work_with({});
+
+  for (int which = 0; const Request& each : mutes) {
+    EXPECT_TRUE(is_muted(which));
+    EXPECT_EQ(ask(each).outcome, Outcome::acknowledged);
+    EXPECT_FALSE(desk().devices().at(which).outputs.at(0).is_pending);
+    EXPECT_EQ(ask(mute(rack(which), 0)).outcome, Outcome::acknowledged);
+    EXPECT_FALSE(is_muted(which++));
+  }
+}
+
+TEST_F(MutesPastLongWork, AreOnlyThoseThatFitAndHaveNotRun) {
+  const Request earlier = mute(rack(0));
+  ASSERT_EQ(ask(earlier).outcome, Outcome::acknowledged);
+  ASSERT_EQ(ask(mute(rack(0), 0)).outcome, Outcome::acknowledged);
+  ASSERT_EQ(ask(mute(rack(1))).outcome, Outcome::acknowledged);
+  Request misspelt = mute(rack(2));
+  std::get<Patch>(misspelt.action).settings.push_back({"nobody", 0, 1, Setting::mute, 1});
+  EXPECT_EQ(desk().mute_ahead(mute(rack(3))), 0) << "no long work is under way";
+
+  beside_long_work([&] {
+    desk().mute_ahead(earlier);
+    EXPECT_EQ(desk().mute_ahead(mute(rack(1), 0)), 0);
+    EXPECT_EQ(desk().mute_ahead(misspelt), 0);
+    EXPECT_EQ(desk().mute_ahead(mute(rack(3)), desk().show()->version - 1), 0);
+    EXPECT_EQ(desk().mute_ahead(mute("rack-3?")), 10);
+  });
+  desk().devices();
+  for (int which = 0; which < kRacks; ++which) EXPECT_EQ(is_muted(which), which == 1 || which >= 30) << which;
+}
+
+TEST_F(MutesPastLongWork, OutlastAnUnmuteThatWasAlreadyWaiting) {
+  ASSERT_EQ(ask(mute(rack(0))).outcome, Outcome::acknowledged);
+  ask(mute(rack(0), 0), 0ms);
+  const Request later = mute(rack(0));
+  beside_long_work([&] { desk().mute_ahead(later); });
+  desk().devices();
+  model.on_tick = [&] { EXPECT_TRUE(is_muted(0)); };
+  EXPECT_EQ(ask(later, 4s).outcome, Outcome::acknowledged);
 }
 
 }  // namespace

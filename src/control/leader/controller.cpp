@@ -2,10 +2,12 @@
 
 #include <algorithm>
 
+#include "base/pattern.hpp"
 #include "control/leader/listings.hpp"
 #include "control/leader/term.hpp"
 #include "control/show/file_places.hpp"
 #include "control/stored.hpp"
+#include "control/table/settings.hpp"
 
 namespace corvane::control {
 namespace {
@@ -19,7 +21,29 @@ constexpr char kStandsBy[] = "another controller leads this plant from another s
 constexpr char kAwaitsCommand[] =
     "no controller is known to lead, and this one takes over only on command: run `corvane lead` at it";
 
+/// Whether to read and check it takes a time that depends on the plant. Mutes and unmutes wait for no other thread.
+bool is_large(const Request& request) {
+  constexpr std::size_t kFewEdits = 16;
+  const auto* patch = std::get_if<Patch>(&request.action);
+  const auto is_for_many = [](const auto& edit) { return is_pattern(edit.receiver); };
+  return !patch ||
+         (!is_of_mutes(request) &&
+          (patch->restores || patch->edits.size() + patch->settings.size() > kFewEdits ||
+           std::ranges::any_of(patch->edits, is_for_many) || std::ranges::any_of(patch->settings, is_for_many)));
+}
+
 }  // namespace
+
+void Controller::run_long_work(const std::function<void()>& work) const {
+  term_ ? bypass_.run(show_.plant, term_->receivers().mirrors(), work) : work();
+}
+
+template <class Work>
+auto Controller::as_long_work(const Work& work) const {
+  std::optional<decltype(work())> result;
+  run_long_work([&] { result.emplace(work()); });
+  return std::move(result).value();
+}
 
 Controller::Controller(ControllerSettings settings, std::uint64_t entropy, Outlet& outlet,
                        std::function<LocalTime()> now)
@@ -41,6 +65,9 @@ Controller::Controller(ControllerSettings settings, std::uint64_t entropy, Outle
       greet_at_(now_()),
       challenges_(greeting_.life) {
   if (outlet.keys().ring().is_secret()) greeting_.echo = 0;
+  compiler_.compile = [this, compile = compiler_.compile](Bytes document) {
+    return as_long_work([&] { return compile(document); });
+  };
   transport_.pace_long_messages();
   transport_.pass_over(
       [this](Uid from, std::uint64_t digest) { return term_ && term_->receivers().has_status(from, digest); });
@@ -243,7 +270,8 @@ Result<> Controller::begin_term() {
   show_ = std::move(*stored);
   const ShowLeader::Context context{show_,      compiler_,   file_,   uid_,     has_foreign_switches_,
                                     transport_, key_server_, outlet_, troubles_};
-  auto term = std::make_unique<Term>(context, events_, store_, Random(random_.next()), now_());
+  auto term = std::make_unique<Term>(context, events_, store_, Random(random_.next()), now_(),
+                                     std::bind_front(&Controller::run_long_work, this));
   if (Result<> loaded = term->load(store_, now_()); !loaded) return loaded;
   term_ = std::move(term);
   trouble_.clear();
@@ -344,7 +372,8 @@ LocalTime Controller::greet() {
 }
 
 Reply Controller::submit(const Request& request) {
-  if (term_) return term_->submit(request, now_());
+  const auto submit_to_term = [&] { return term_->submit(request, now_()); };
+  if (term_) return is_large(request) ? as_long_work(submit_to_term) : submit_to_term();
   if (rivals_) return {request.id, Outcome::unavailable, {}, leadership().trouble};
   return {request.id,
           Outcome::unavailable,
@@ -374,7 +403,7 @@ Ticket Controller::ticket() const { return term_ ? term_->ticket() : 0; }
 
 Result<std::vector<Loss>> Controller::losses(const ApplyShow& apply) const {
   if (!term_) return fail("this controller does not lead");
-  return std::as_const(term_->show()).applies().losses(apply, now_());
+  return as_long_work([&] { return std::as_const(term_->show()).applies().losses(apply, now_()); });
 }
 
 bool Controller::may_have_old_show() const {
@@ -418,11 +447,12 @@ std::vector<Trouble> Controller::troubles() const {
 }
 
 std::vector<ListedDevice> Controller::devices() const {
-  return term_ ? list_devices(term_->receivers(), unheard_keepers(), outlet_, now_()) : std::vector<ListedDevice>{};
+  if (!term_) return {};
+  return as_long_work([&] { return list_devices(term_->receivers(), unheard_keepers(), outlet_, now_()); });
 }
 
 SceneSnapshot Controller::scene_snapshot() const {
-  return term_ ? snapshot_scenes(term_->receivers()) : SceneSnapshot{};
+  return term_ ? as_long_work([&] { return snapshot_scenes(term_->receivers()); }) : SceneSnapshot{};
 }
 
 std::vector<ArmedChange> Controller::armed() const {

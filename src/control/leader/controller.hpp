@@ -12,6 +12,7 @@
 #include "control/leader/backoff.hpp"
 #include "control/leader/challenges.hpp"
 #include "control/leader/leaderless_mutes.hpp"
+#include "control/leader/mute_bypass.hpp"
 #include "control/leader/rivals.hpp"
 #include "control/leader/status_cache.hpp"
 #include "control/leader/trouble_log.hpp"
@@ -69,6 +70,10 @@ class Controller final : public ControllerApi {
   Reply submit(const Request& request) override;
   bool lead() override;
   std::size_t mute_without_leader(const Request& request, std::optional<ShowVersion> up_to = {}) override;
+  void run_long_work_with(LongWorkRunner runner) override { bypass_.set_runner(std::move(runner)); }
+  std::size_t mute_ahead(const Request& request, std::optional<ShowVersion> up_to = {}) override {
+    return bypass_.send(request, up_to);
+  }
   std::optional<Reply> reply(std::string_view id) const override;
   bool has_stored(std::string_view id) const override;
   Ticket ticket() const override;
@@ -101,6 +106,9 @@ class Controller final : public ControllerApi {
   void subscribe(std::function<void(const Event&)> listener) override;
 
  private:
+  void run_long_work(const std::function<void()>& work) const;
+  template <class Work>
+  auto as_long_work(const Work& work) const;
   Result<> begin_term();
   LocalTime take_turn();
   void remember(proto::StoreRecord::Lead lead);
@@ -149,6 +157,7 @@ class Controller final : public ControllerApi {
   LocalTime greet_at_;
   Challenges challenges_;
   LeaderlessMutes leaderless_mutes_{show_.plant, key_server_, greeting_.life};
+  mutable MuteBypass bypass_{key_server_};
   bool has_proved_source_ = false;
   ReadingLag lag_;
 

@@ -28,24 +28,30 @@ std::vector<Span> spans_of(const OutputEdit& edit, const Plant::Device& device) 
 
 }  // namespace
 
-std::size_t LeaderlessMutes::submit(const Request& request, std::optional<ShowVersion> up_to, LocalTime now) {
-  if (!is_of_mutes(request) || request.at || !is_name(request.id)) return 0;
+MuteParts parts_of_mutes(const Request& request, const Plant& plant, std::optional<ShowVersion> up_to) {
+  if (!is_of_mutes(request) || request.at || !is_name(request.id)) return {};
   const std::vector<OutputEdit>& edits = std::get<Patch>(request.action).settings;
-  if (edits.size() * plant_.devices.size() > kMostMatches) return 0;
-  std::map<const Plant::Device*, std::vector<const OutputEdit*>> parts;
+  if (edits.size() * plant.devices.size() > kMostMatches) return {};
+  MuteParts parts;
   for (const OutputEdit& edit : edits) {
     // An unmute with a leader's ticket may be a late copy.
-    if (edit.value == 0 && request.ticket.value_or(0) != 0) return 0;
+    if (edit.value == 0 && request.ticket.value_or(0) != 0) return {};
     bool fits = false;
-    for (const Plant::Device& device : plant_.devices) {
+    for (const Plant::Device& device : plant.devices) {
       if (!matches(edit.receiver, device.name) || spans_of(edit, device).empty()) continue;
       if (!device.removed)
         fits = is_pattern(edit.receiver) || edit.output + edit.channels.value_or(1) <= device.outputs;
       // A removed device is in no guest's zone.
       if (!device.removed || !up_to) parts[&device].push_back(&edit);
     }
-    if (!fits) return 0;
+    if (!fits) return {};
   }
+  return parts;
+}
+
+std::size_t LeaderlessMutes::submit(const Request& request, std::optional<ShowVersion> up_to, LocalTime now) {
+  const MuteParts parts = parts_of_mutes(request, plant_, up_to);
+  if (parts.empty()) return 0;
   is_crowded_ = plant_.has_crowded_trunk();
   const Entry entry{.request = key_of(request.id), .digest = digest_of_request(request), .up_to = up_to};
   for (const auto& [device, own] : parts) add(*device, entry, own, now);

@@ -12,12 +12,17 @@
 
 namespace corvane::control {
 
+using MuteParts = std::map<const Plant::Device*, std::vector<const OutputEdit*>>;
+
+/// The request's edits, by receiver. Empty unless it only mutes and unmutes, and all its edits fit.
+MuteParts parts_of_mutes(const Request& request, const Plant& plant, std::optional<ShowVersion> up_to);
+
 /// No table is changed, so this needs no fence. An unmute takes back only mutes that are not saved.
 class LeaderlessMutes {
  public:
   LeaderlessMutes(const Plant& plant, KeyServer& sender, Life life) : plant_(plant), sender_(sender), asked_{life, 0} {}
 
-  /// Returns how many receivers the request names. Zero unless it only mutes and unmutes, and all its edits fit.
+  /// Returns how many receivers the request names. See parts_of_mutes().
   std::size_t submit(const Request& request, std::optional<ShowVersion> up_to, LocalTime now);
 
   void hear(Uid receiver, const Status& status, const StoredShow& show, LocalTime now);

@@ -10,8 +10,9 @@ constexpr Duration kSaveRetry = 500ms;
 }  // namespace
 
 Term::Term(const ShowLeader::Context& context, std::vector<Event>& events, const Contents& store, Random random,
-           LocalTime now)
+           LocalTime now, LongWorkRunner run_long_work)
     : events_(events),
+      run_long_work_(std::move(run_long_work)),
       now_(now),
       show_(context, *this, store, random.next(), now),
       outcomes_(receivers_, show_, events, Random(random.next())),
@@ -56,8 +57,10 @@ bool Term::has_requests() const {
 }
 
 void Term::on_show_changed(bool is_from_nodes) {
-  receivers_.follow(*show_.stored(), show_.is_founded(), is_from_nodes, now_);
-  requests_.follow_show();
+  run_long_work_([&] {
+    receivers_.follow(*show_.stored(), show_.is_founded(), is_from_nodes, now_);
+    requests_.follow_show();
+  });
   outcomes_.review_all();
   events_.emplace_back(ShowChanged{show_.id().version});
 }

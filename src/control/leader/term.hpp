@@ -15,7 +15,7 @@ class Term final : private ShowHost {
  public:
   /// `context.show` is what ShowLeader::open() gave. Call load() next.
   Term(const ShowLeader::Context& context, std::vector<Event>& events, const Contents& store, Random random,
-       LocalTime now);
+       LocalTime now, LongWorkRunner run_long_work);
 
   /// It is an error if a later build wrote the store.
   Result<> load(const Contents& store, LocalTime now);
@@ -55,6 +55,7 @@ class Term final : private ShowHost {
   Reply completed(Reply reply, std::string_view id) const;
 
   std::vector<Event>& events_;
+  LongWorkRunner run_long_work_;
   LocalTime now_;  ///< of the present call
   ShowLeader show_;
   Outcomes outcomes_;
