@@ -315,6 +315,7 @@ Checked<Parts> Intake::split(const Withdraw& withdraw, LocalTime now) const {
   const RequestKey target = key_of(withdraw.request);
   op.mutable_withdraw()->set_request(target);
   std::set<Uid> listed;
+  std::set<std::uint64_t> packed_lists;
   for (const auto& [uid, mirror] : receivers_.mirrors()) {
     const proto::Cue* cue = mirror.outlook().cue(target);
     if (!cue || !cue->scheduled()) continue;
@@ -322,9 +323,11 @@ Checked<Parts> Intake::split(const Withdraw& withdraw, LocalTime now) const {
     if (!listed.insert(uid).second) continue;
     const Table& table = mirror.table().receipt(target) ? mirror.table() : mirror.outlook();
     const proto::Receipt* receipt = table.receipt(target);
-    const std::span<const Uid> list = receipt ? table.receivers(*receipt) : std::span<const Uid>();
+    if (receipt && !table.receivers(*receipt).runs().empty() && !packed_lists.insert(receipt->receivers()).second)
+      continue;
+    const std::vector<Uid> list = receipt ? receivers_.listed_by(table, *receipt) : std::vector<Uid>();
     listed.insert(list.begin(), list.end());
-    // A converted receipt has no list, so any receiver that has not been heard may be armed too.
+    // Without a list, any receiver that has not been heard may be armed too.
     for (auto each = receivers_.mirrors().begin(); list.empty() && each != receivers_.mirrors().end(); ++each) {
       if (!each->second.has_been_live()) listed.insert(each->first);
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/leader/receiver_list.hpp"
 #include "control/table/edit.hpp"
 #include "control/table/settings.hpp"
 
@@ -11,11 +12,11 @@ namespace {
 using proto::Receipt;
 
 /// A receiver that has both requests knows their order. Without one, only their times can tell.
-bool is_later(const Receipt& other, const Mailbox::Entry& retry, const Mirrors& mirrors) {
+bool is_later(const Receipt& other, const Mailbox::Entry& retry, const Mirrors& mirrors, const Plant& plant) {
   // A scheduled change belongs at its sample, whenever it was asked for.
   if (retry.op.scheduled()) return std::max(other.version(), version_at({other.at()})) > version_at({retry.op.at()});
   bool is_earlier = false;
-  for (const Uid uid : retry.op.list().receivers()) {
+  for (const Uid uid : unpack_receivers(retry.op.receivers(), retry.op.list(), plant)) {
     const Mirror* witness = mirrors.contains(uid) ? &mirrors.at(uid) : nullptr;
     const Receipt* own = witness ? witness->receipt(retry.op.request(), retry.op.digest()) : nullptr;
     if (!own) continue;
@@ -29,7 +30,7 @@ bool is_later(const Receipt& other, const Mailbox::Entry& retry, const Mirrors& 
 
 }  // namespace
 
-bool is_overtaken(const Mailbox::Entry& retry, const Mirror& mirror, const Mirrors& mirrors) {
+bool is_overtaken(const Mailbox::Entry& retry, const Mirror& mirror, const Mirrors& mirrors, const Plant& plant) {
   const proto::Op& op = retry.op;
   if (op.has_end() || op.has_withdraw()) return false;
   Table draft = mirror.table().draft();
@@ -37,6 +38,12 @@ bool is_overtaken(const Mailbox::Entry& retry, const Mirror& mirror, const Mirro
     if (&entry == &retry) break;
     foresee(draft, entry.op);
   }
+  // A packed list that can no longer be read may have had it.
+  const auto is_listed = [&](const Table& table, const Receipt& receipt) {
+    const std::vector<Uid> list = unpack_receivers(receipt.receivers(), table.receivers(receipt), plant);
+    return list.empty() ? !table.receivers(receipt).runs().empty()
+                        : std::ranges::binary_search(list, mirror.device().uid);
+  };
   std::map<Version, Receipt, std::greater<>> taken;
   for (const Table* table : {&std::as_const(draft), &mirror.table()}) {
     for (const proto::Row* row : table->rows(Table::Kind::kReceipt)) {
@@ -44,7 +51,7 @@ bool is_overtaken(const Mailbox::Entry& retry, const Mirror& mirror, const Mirro
       const proto::Cue* cue = draft.cue(it.request());
       // A cue that is still scheduled keeps its own place, and a receipt outside its list only bears witness.
       if (it.result() != Receipt::REFUSED && it.withdraws() == 0 && it.withdrawn_by() == 0 &&
-          !(cue && cue->scheduled()) && std::ranges::binary_search(table->receivers(it), mirror.device().uid))
+          !(cue && cue->scheduled()) && is_listed(*table, it))
         taken.emplace(it.version(), it);
     }
   }
@@ -66,7 +73,7 @@ bool is_overtaken(const Mailbox::Entry& retry, const Mirror& mirror, const Mirro
                          (op.has_save() && !op.save().has_routes() && !other.outputs().empty()) ||
                          lists_any(other, patched) || has_changed_settings(other, before, after);
     if (!clashes) continue;
-    if (is_later(other, retry, mirrors)) return true;
+    if (is_later(other, retry, mirrors, plant)) return true;
     if (version <= retry.first_tried) break;
   }
   return false;

@@ -7,6 +7,6 @@ namespace corvane::control {
 
 /// `retry` is an entry of `mirror` that is about to be sent. True if it would undo a later request there, or would save
 /// or recall what a later request has changed.
-bool is_overtaken(const Mailbox::Entry& retry, const Mirror& mirror, const Mirrors& mirrors);
+bool is_overtaken(const Mailbox::Entry& retry, const Mirror& mirror, const Mirrors& mirrors, const Plant& plant);
 
 }  // namespace corvane::control

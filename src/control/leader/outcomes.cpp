@@ -226,8 +226,7 @@ void Outcomes::on_receipt(const Mirror& mirror, const Receipt& receipt) {
 void Outcomes::on_live(const Mirror& mirror) {
   for (const Key& key : open_keys()) {
     if (const Receipt* receipt = mirror.receipt(key.first, key.second)) {
-      if (const Found found = find_open(key); found.entry)
-        follow_list(key, found, mirror.table().receivers(*receipt), *receipt);
+      if (const Found found = find_open(key); found.entry) follow_list(key, found, mirror.table(), *receipt);
       take_receipt(key, mirror, *receipt);
     } else if (const Found found = find_open(key); found.entry && !mirror.mailbox().find(key.first, key.second)) {
       if (std::ranges::count(found.entry->receivers, mirror.device().uid) > 0) stirred_.insert(key);
@@ -259,9 +258,12 @@ void Outcomes::take_receipt(Key key, const Mirror& mirror, const Receipt& receip
 
 /// The store may have lost an earlier try, and taken this one for a new request. That try's receivers are the only
 /// ones.
-void Outcomes::follow_list(Key key, const Found& found, std::span<const Uid> list, const Receipt& receipt) {
+void Outcomes::follow_list(Key key, const Found& found, const Table& table, const Receipt& receipt) {
   if (receipt.has_legacy_parts() || is_recorded(*found.entry)) return;
+  const std::vector<Uid> list = receivers_.listed_by(table, receipt);
   std::optional<proto::Op::End> ending;
+  if (list.empty() && !table.receivers(receipt).runs().empty())
+    ending = ending_of(Receipt::SUPERSEDED, kShowChangedFirst);
   if (receipt.result() == Receipt::REFUSED) ending = refusal_of(refusal_in(receipt), receipt.reason());
   if (receipt.withdrawn_by() != 0) ending = ending_of(Receipt::SUPERSEDED, receipt.reason());
   const std::set<Uid> logged(found.entry->receivers.begin(), found.entry->receivers.end());
@@ -284,16 +286,17 @@ void Outcomes::pass_on_withdrawals(const Mirror& mirror) {
   for (const proto::Row* row : mirror.table().rows(Table::Kind::kReceipt)) {
     const Receipt& receipt = row->receipt();
     if (receipt.withdraws() == 0) continue;
-    const std::span<const Uid> list = mirror.table().receivers(receipt);
     const auto [place, is_new] = withdrawals_.try_emplace(receipt.withdraws());
     if (!is_new) continue;
     place->second.set_request(receipt.request());
     place->second.set_digest(receipt.digest());
     place->second.set_emergency(receipt.emergency());
     place->second.mutable_withdraw()->set_request(receipt.withdraws());
-    set_receivers(place->second, {list.begin(), list.end()});
-    for (const Uid uid : list) {
-      if (receivers_.mirrors().contains(uid)) disarm(receivers_.at(uid), receipt.withdraws());
+    const std::vector<Uid> list = receivers_.listed_by(mirror.table(), receipt);
+    pack_receivers(place->second, list, receivers_.plant());
+    const bool has_lost_list = list.empty() && !mirror.table().receivers(receipt).runs().empty();
+    for (const auto& [uid, other] : receivers_.mirrors()) {
+      if (has_lost_list || std::ranges::binary_search(list, uid)) disarm(other, receipt.withdraws());
     }
   }
   for (const proto::Cue* cue : mirror.table().cues()) disarm(mirror, cue->request());

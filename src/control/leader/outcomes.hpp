@@ -85,7 +85,7 @@ class Outcomes final : public Receivers::Listener {
   std::vector<Key> open_keys() const;
   Reply tell(const RequestLog& log, const Entry& entry, LocalTime now) const;
   void take_receipt(Key key, const Mirror& mirror, const proto::Receipt& receipt);
-  void follow_list(Key key, const Found& found, std::span<const Uid> list, const proto::Receipt& receipt);
+  void follow_list(Key key, const Found& found, const Table& table, const proto::Receipt& receipt);
   void pass_on_withdrawals(const Mirror& mirror);
   void disarm(const Mirror& mirror, RequestKey target);
   std::string review_parts(Key key, const Found& found, LocalTime now);

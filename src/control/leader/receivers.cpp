@@ -299,8 +299,9 @@ Receivers::Room Receivers::room_for(const std::map<Uid, Streams>& more) const {
 
 Duration Receivers::sending_time(const std::vector<Uid>& receivers) const {
   proto::Op listing;
-  set_receivers(listing, receivers);
-  const std::int64_t bytes_of_list = std::ssize(receivers) * std::int64_t{sizeof(Uid)};
+  pack_receivers(listing, receivers, plant_);
+  const std::int64_t bytes_of_list =
+      (listing.list().receivers_size() + listing.list().runs_size()) * std::int64_t{sizeof(Uid)};
   Duration time{};
   for (const Uid receiver : receivers) {
     const Mirror& mirror = at(receiver);
@@ -437,7 +438,7 @@ void Receivers::clear_entries(Mirror& mirror, LocalTime now) {
       if (const auto time = entry.undated ? time_.show_time(*entry.undated) : std::nullopt)
         entry.op.set_accepted(media::sample_at(std::max(*time, ShowTime{})).n);
       if (!*room) end(entry.op, refusal_of(Refusal::overload, room->error().message));
-      if (entry.first_tried != 0 && is_overtaken(entry, mirror, mirrors_))
+      if (entry.first_tried != 0 && is_overtaken(entry, mirror, mirrors_, plant_))
         end(entry.op, ending_of(proto::Receipt::SUPERSEDED, "a later request reached it first"));
       if (const auto refusal = may_be_refused(entry) ? listener_.recorded_refusal(entry.op, now) : std::nullopt)
         end(entry.op, *refusal);

@@ -8,6 +8,7 @@
 
 #include "control/leader/early_mutes.hpp"
 #include "control/leader/gap_pace.hpp"
+#include "control/leader/receiver_list.hpp"
 #include "control/leader/request_index.hpp"
 #include "control/leader/scene_timer.hpp"
 #include "control/leader/show_time_estimator.hpp"
@@ -63,6 +64,11 @@ class Receivers {
   const ShowTimeEstimator& time() const { return time_; }
   SceneTimer& timer() { return timer_; }
   const SceneTimer& timer() const { return timer_; }
+
+  /// The receivers of a receipt's request. Empty if they are not known.
+  std::vector<Uid> listed_by(const Table& table, const proto::Receipt& receipt) const {
+    return unpack_receivers(receipt.receivers(), table.receivers(receipt), plant_);
+  }
 
   /// Those that have a receipt or an entry of that request, and perhaps a few others.
   std::set<Uid> may_know(RequestKey request, std::uint64_t digest) const { return requests_.find(request, digest); }

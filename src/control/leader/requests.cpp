@@ -128,14 +128,19 @@ Requests::Traces Requests::trace(const Try& asked) const {
   std::size_t converted_parts = 0;
   bool is_carried_out = false;
   bool has_receipt = false;
+  const auto add_list = [&](std::uint64_t id, const proto::ReceiverList& list, std::set<Uid>& to) {
+    const std::vector<Uid> listed = unpack_receivers(id, list, receivers_.plant());
+    traces.has_lost_list |= listed.empty() && !list.runs().empty();
+    to.insert(listed.begin(), listed.end());
+  };
   for (const Uid uid : receivers_.may_know(asked.key, asked.digest)) {
     const Mirror& mirror = receivers_.at(uid);
     const Receipt* receipt = mirror.receipt(asked.key, asked.digest);
     const Mailbox::Entry* entry = mirror.mailbox().find(asked.key, asked.digest);
     traces.is_found |= receipt || entry;
     traces.is_reused |= !receipt && mirror.table().receipt(asked.key);
-    if (entry && by_entries.empty())
-      by_entries.insert(entry->op.list().receivers().begin(), entry->op.list().receivers().end());
+    if (entry && by_entries.empty() && !traces.has_lost_list)
+      add_list(entry->op.receivers(), entry->op.list(), by_entries);
     if (entry && entry->op.end().result() == Receipt::REFUSED && !traces.ending) traces.ending = entry->op.end();
     if (entry && entry->op.scheduled() && !traces.at) traces.at = entry->op.at();
     if (entry && entry->op.has_accepted())
@@ -144,8 +149,8 @@ Requests::Traces Requests::trace(const Try& asked) const {
 
     has_receipt = true;
     traces.accepted = std::min(traces.accepted, receipt->version());
-    const std::span<const Uid> list = mirror.table().receivers(*receipt);
-    if (lists.insert(receipt->receivers()).second) by_receipts.insert(list.begin(), list.end());
+    if (lists.insert(receipt->receivers()).second)
+      add_list(receipt->receivers(), mirror.table().receivers(*receipt), by_receipts);
     if (receipt->has_legacy_parts()) by_receipts.insert(uid);
     converted_parts = std::max<std::size_t>(converted_parts, receipt->legacy_parts());
     if (receipt->has_at()) traces.at = receipt->at();
@@ -277,6 +282,8 @@ std::string Requests::obstacle_to(const Parts& parts) const {
 
 /// A retry goes to the listed receivers that lack it, and to no others.
 Reply Requests::resume(const Try& asked, const Traces& traces) {
+  if (traces.has_lost_list)
+    return unavailable("a fork has ended since its first try, so its receivers are not known; check the patch");
   std::vector<Uid> listed = traces.listed;
   std::erase_if(listed, [&](Uid uid) { return !receivers_.mirrors().contains(uid); });
   Parts known = intake_.split_retry(asked.request, asked.now);
@@ -451,7 +458,7 @@ Reply Requests::queue(const Try& asked, const std::vector<Uid>& listed, Parts pa
   common.set_request(asked.key);
   common.set_digest(asked.digest);
   common.set_emergency(request.emergency);
-  set_receivers(common, listed);
+  pack_receivers(common, listed, receivers_.plant());
   for (auto& [uid, op] : parts) {
     op.MergeFrom(common);
     if (op.has_at()) entry.reply.at = {op.at()};

@@ -37,6 +37,7 @@ class Requests {
     std::optional<std::int64_t> at{};
     Version accepted = ~Version{};  ///< the earliest time that is known of it, as a table's version
     bool is_converted = false;      ///< its receipts count more receivers than are known
+    bool has_lost_list = false;     ///< see unpack_receivers()
   };
 
   Traces trace(const Try& asked) const;

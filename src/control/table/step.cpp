@@ -219,7 +219,8 @@ Result<> change(Table& table, const proto::Op& op, Receipt& receipt) {
   Outputs outputs = outputs_for(table, op);
   const EditResult result = run_edits(cue.edits(), table, outputs);
   // Others are armed for a scheduled change, and by its time it may be possible here too.
-  if (!result.trouble.empty() && !(op.scheduled() && table.receivers(receipt).size() > 1)) {
+  const bool has_others = table.receivers(receipt).receivers_size() > 1 || !table.receivers(receipt).runs().empty();
+  if (!result.trouble.empty() && !(op.scheduled() && has_others)) {
     if (result.met_a_lock) receipt.set_refusal(static_cast<std::uint32_t>(Refusal::locked));
     return fail("{}", result.trouble);
   }

@@ -186,10 +186,9 @@ bool Table::may_have_dropped_receipt(Version version) const {
   return receipts_by_age_[0].size() >= kMostReceipts && receipts_by_age_[0].begin()->first >= version;
 }
 
-std::span<const Uid> Table::receivers(const proto::Receipt& receipt) const {
+const proto::ReceiverList& Table::receivers(const proto::Receipt& receipt) const {
   const proto::Row* row = find(Kind::kReceivers, receipt.receivers());
-  if (!row) return {};
-  return {row->receivers().receivers().data(), static_cast<std::size_t>(row->receivers().receivers_size())};
+  return row ? row->receivers() : proto::ReceiverList::default_instance();
 }
 
 const Source* Table::source(StreamKey stream) const {

@@ -85,7 +85,8 @@ class Table {
   const proto::Receipt* receipt(RequestKey request, std::uint64_t digest = 0) const;
   /// Whether so many requests have ended since that version that a receipt from then would be gone.
   bool may_have_dropped_receipt(Version version) const;
-  std::span<const Uid> receivers(const proto::Receipt& receipt) const;
+  /// Empty if they are not known. See unpack_receivers().
+  const proto::ReceiverList& receivers(const proto::Receipt& receipt) const;
   const std::set<std::uint64_t>& open_receipts() const { return open_; }  ///< by their rows' ids
 
   /// Every stream that any row names.
