@@ -64,6 +64,8 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [files-and-programs](files-and-programs.md) | Files, takes and pipelines follow an apply, a mute and a step of show time. |
 | [control-plane-nights](control-plane-nights.md) | What the swarm found in the rebuilt control plane, and how an apply tells later changes from earlier ones. |
 | [starting-box](starting-box.md) | An empty disk is silent, and an old one asks the keepers, whose answer can only silence it |
+| [edit-rate](edit-rate.md) | Where an edit's time goes. A lane vouches for the arrivals that control does not see, and an edit is saved once |
+| [mutes-past-long-work](mutes-past-long-work.md) | A controller does its long work on another thread, and meanwhile sends mutes as if it did not lead |
 | [cold-start](cold-start.md) | Nobody repeats while the answer is in a queue, and blank devices get their sessions before the show is founded |
 | [starting-and-leading-tested](starting-and-leading-tested.md) | An independent test of starting boxes, standbys and quorums. A keeper answers its own question, and a reset waits for the old voters |
 | [show-register](show-register.md) | A version of the show is committed before it acts. What cannot be ordered is a fork, which the crew ends. |

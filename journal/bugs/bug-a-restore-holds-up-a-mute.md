@@ -22,4 +22,4 @@ Each of a receiver's streams is now looked up once for all its scenes, and a sce
 Ten times the scenes then no longer double that turn, but it grows with the plant.
 Its losses must be those of one moment, so to judge it in parts needs a way to tell which tables have changed between them.
 
-**Test.** `large_requests_test.cpp`, `test_large_scenes.py`. The open part is `tests/bugs/an-edit-of-the-show-holds-up-a-mute`.
+**Test.** `large_requests_test.cpp`, `test_large_scenes.py`. The edit of the show was [mended later](../mutes-past-long-work.md).

@@ -46,15 +46,36 @@ TEST_F(EditCost, AMuteIsNotPutOffWithAnEdit) {
   EXPECT_TRUE(RouteClient::stored_table(model.node(0).disk.contents, "").value().receipt(key_of(mute.id)));
 }
 
+Plant plant_of_mono_routes(std::uint16_t outputs) {
+  Plant plant = small_plant(1, outputs);
+  Feeds& feeds = plant.devices[0].feeds = {};
+  for (media::OutputId output = 0; output < outputs; ++output) feeds.push_back({{output, 1}, output % 7U});
+  return plant;
+}
+
+class WideReceiver : public AtTheDesk {
+ protected:
+  WideReceiver() : AtTheDesk(plant_of_mono_routes(1024)) {}
+
+  std::uint64_t statuses() { return model.node(0).agent->status().sequence; }
+};
+
+TEST_F(WideReceiver, TellsOfALongRunOfEditsInFewStatusesAndEndsUpToDate) {
+  const std::uint64_t before = statuses();
+  for (media::OutputId output = 0; output < 200; ++output)
+    ask(Edit{.verb = Verb::delay, .receiver = rack(0), .output = output, .delay_samples = 48}, 5ms);
+  EXPECT_LT(statuses() - before, 40);
+  model.run_for(200ms);
+  EXPECT_THAT(desk().devices().at(0).routes,
+              testing::Each(testing::Field(&ListedRoute::standing, Standing::acknowledged)));
+}
+
 /// Allocations stand for work, since their number does not depend on the host.
 std::uint64_t work_of_a_step(std::uint16_t outputs) {
-  Plant plant = small_plant(1, outputs);
-  Plant::Device& device = plant.devices[0];
-  device.feeds.clear();
-  for (media::OutputId output = 0; output < outputs; ++output) device.feeds.push_back({{output, 1}, output % 7U});
+  const Plant plant = plant_of_mono_routes(outputs);
   Table table;
   proto::Op version;
-  set_show(version, 1, 1, plant, device, {});
+  set_show(version, 1, 1, plant, plant.devices[0], {});
   step(table, version);
 
   proto::Op op;

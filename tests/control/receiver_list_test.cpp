@@ -26,7 +26,6 @@ TEST(ReceiverLists, OfThousandsTakeAFewBytesAndOutlastAnApply) {
 }
 
 TEST(ReceiverLists, AreReadFromTheirSample) {
-if (getenv("WRITE")) { proto::Op op; pack_receivers(op, uids_below(1200), small_plant(1200)); proto::Row r; r.set_id(op.receivers()); *r.mutable_receivers() = op.list(); const Blob b = to_stored(r); std::ofstream(CORVANE_SOURCE_DIR "/tests/samples/packed-list").write((const char*)b.data(), b.size()); } // TEMP
   std::ifstream file(CORVANE_SOURCE_DIR "/tests/samples/packed-list");
   const proto::Row row = from_stored<proto::Row>(Blob{std::istreambuf_iterator<char>(file), {}}).value();
   EXPECT_EQ(unpack_receivers(row.id(), row.receivers(), small_plant(1300)), uids_below(1200));
@@ -47,14 +46,14 @@ TEST(ReceiverLists, NameNobodyOnceThePositionsMeanOthersOrTheRunsAreWrong) {
   EXPECT_THAT(unpack_receivers(op.receivers(), op.list(), plant), testing::IsEmpty());
 }
 
-class AThousandRacks : public AtTheDesk {
+class OverAThousandRacks : public AtTheDesk {
  protected:
   static constexpr int kRacks = kMostUnpackedReceivers + 2;
 
-  AThousandRacks() : AtTheDesk(small_plant(kRacks)) {}
+  OverAThousandRacks() : AtTheDesk(small_plant(kRacks)) {}
 };
 
-TEST_F(AThousandRacks, ARetryAtAnEmptyStoreGoesToTheListedRackThatLacksItAndToNoOther) {
+TEST_F(OverAThousandRacks, ARetryAtAnEmptyStoreGoesToTheListedRackThatLacksItAndToNoOther) {
   SaveScene save{"most"};
   for (int each = 1; each < kRacks; ++each) save.receivers.push_back(rack(each));
   const Request saving = request(save);

@@ -9,11 +9,11 @@ namespace corvane::control {
 
 void MuteBypass::run(const Plant& plant, const Mirrors& mirrors, const std::function<void()>& work) {
   if (!runner_ || plant_ != nullptr) return work();
-  statuses_.clear();
+  heard_.clear();
   for (const Plant::Device& device : plant.devices) {
     const auto mirror = device.removed ? mirrors.end() : mirrors.find(device.uid);
-    const bool is_heard = mirror != mirrors.end() && mirror->second.link().status();
-    statuses_.push_back(is_heard ? &*mirror->second.link().status() : nullptr);
+    if (mirror == mirrors.end()) continue;
+    if (const std::optional<Status>& status = mirror->second.link().status()) heard_.emplace_back(&device, &*status);
   }
   plant_ = &plant;
   runner_(work);
@@ -26,16 +26,16 @@ std::size_t MuteBypass::send(const Request& request, std::optional<ShowVersion> 
     return 0;
   const std::uint64_t digest = digest_of_request(request);
   std::size_t sent = 0;
-  for (const auto& [device, edits] : parts_of_mutes(request, *plant_, up_to)) {
-    const Status* status = statuses_[static_cast<std::size_t>(device - plant_->devices.data())];
-    if (status == nullptr || (up_to && status->show.version > *up_to)) continue;
+  const MuteParts parts = parts_of_mutes(request, *plant_, up_to);
+  for (const auto& [device, status] : heard_) {
+    if (!parts.contains(device) || (up_to && status->show.version > *up_to)) continue;
     proto::EarlyMutes early;
     early.set_device(status->device);
     early.set_status(status->sequence);
     proto::EarlyMutes::Mute& mute = *early.add_mutes();
     mute.set_request(key_of(request.id));
     mute.set_digest(digest);
-    for (const OutputEdit* edit : edits) {
+    for (const OutputEdit* edit : parts.at(device)) {
       if (std::ranges::count(mute.leaderless_names(), edit->receiver) == 0) mute.add_leaderless_names(edit->receiver);
       for (const Span span : spans_set_by(*edit, device->outputs, device->displays)) {
         proto::OutputRange& range = *mute.add_outputs();

@@ -26,8 +26,8 @@ class MuteBypass {
  private:
   KeyServer& sender_;
   LongWorkRunner runner_;
-  const Plant* plant_ = nullptr;         ///< during run()
-  std::vector<const Status*> statuses_;  ///< by position in its devices. Null for one that has not been heard
+  const Plant* plant_ = nullptr;  ///< during run()
+  std::vector<std::pair<const Plant::Device*, const Status*>> heard_;
 };
 
 }  // namespace corvane::control

@@ -24,6 +24,10 @@ constexpr Duration kBetweenFlushes = 1s;
 constexpr Duration kHealthInterval = 1s;
 /// While it is unconfirmed, or has incidents that no controller has taken.
 constexpr Duration kReminderInterval = 200ms;
+/// A status lists every route, so each that tells of a switch is paid for with this much time for each. Then neither
+/// end's work grows with the routes, however many edits come. A few may go on credit.
+constexpr Duration kRouteCosts = 50us;
+constexpr Duration kCredit = 200ms;
 
 }  // namespace
 
@@ -32,6 +36,12 @@ HealthReporter::HealthReporter(Uid node, std::size_t outputs, double phase, Cont
     : incidents(outputs), node_(node), phase_(phase), transport_(transport), switcher_(switcher) {}
 
 void HealthReporter::refresh(LocalTime now) { changed_ |= now - last_report_ >= kReminderInterval / 2; }
+
+void HealthReporter::note_switch(LocalTime now) {
+  if (tell_switch_at_ != LocalTime::never()) return;
+  tell_switch_at_ = status().is_large() ? std::max(now, switches_paid_at_ - kCredit) : now;
+  switches_paid_at_ = std::max(switches_paid_at_, now) + kRouteCosts * std::ssize(status().playing);
+}
 
 void HealthReporter::hear(Uid controller, const Poll& poll) {
   Asker& asker = askers_[controller];
@@ -88,18 +98,19 @@ LocalTime HealthReporter::run(LocalTime now, const std::optional<Timeline>& cloc
     return reminds ? std::min({*next_health_, last_report_ + kReminderInterval, tell_gaps_at_, flush_due})
                    : *next_health_;
   };
-  changed_ |= now >= tell_gaps_at_;
+  changed_ |= now >= std::min(tell_gaps_at_, tell_switch_at_);
   const bool is_asked = std::exchange(is_asked_, false);
   // To tell the next pieces in that answer would bring another Poll, and so on as fast as the controller can go.
   const bool only_answers = std::exchange(are_gaps_taken_, false);
   const bool is_report = (is_asked && !only_answers) || changed_ || now >= next_report();
-  if (!is_report && !is_asked && now < show_gaps_at_) return std::min(next_report(), show_gaps_at_);
+  if (!is_report && !is_asked && now < show_gaps_at_) return std::min({next_report(), show_gaps_at_, tell_switch_at_});
 
   const bool is_regular = now >= *next_health_;
   changed_ |= std::exchange(is_challenged_, false);
   if (std::exchange(changed_, false) || is_regular || !status().is_large()) {
     status().time = clock ? std::optional(clock->show_time(now)) : std::nullopt;
     ++status().sequence;
+    tell_switch_at_ = LocalTime::never();
     switcher_.describe(status().playing, now);
     status().show_switch = switcher_.show_switch();
     incidents.describe(status(), is_report);
@@ -118,7 +129,7 @@ LocalTime HealthReporter::run(LocalTime now, const std::optional<Timeline>& cloc
     // What many devices send at one instant waits behind audio. Their regular reports do not, so a flood hides none.
     transport_.send(controller, message_, is_regular ? ControlTransport::Place::ahead : place());
   }
-  return next_report();
+  return std::min(next_report(), tell_switch_at_);
 }
 
 bool HealthReporter::was_regular(LocalTime now) const { return next_health_ == now + kHealthInterval; }

@@ -24,7 +24,9 @@ class HealthReporter {
   Status& status() { return std::get<Status>(message_); }
   const Status& status() const { return std::get<Status>(message_); }
   void hurry() { changed_ = true; }
-  /// The same, unless it has reported lately.
+  /// The same for a switch, but a long run of edits at a receiver of many routes brings only so many.
+  void note_switch(LocalTime now);
+  /// As hurry(), unless it has reported lately.
   void refresh(LocalTime now);
 
   void hear(Uid controller, const Poll& poll);
@@ -64,6 +66,8 @@ class HealthReporter {
   Uid last_asker_ = 0;
   bool is_crowded_ = false;
   bool changed_ = true;  ///< since the last status
+  LocalTime tell_switch_at_ = LocalTime::never();
+  LocalTime switches_paid_at_;
   bool is_asked_ = false;
   bool is_challenged_ = false;   ///< by a Poll that it had not heard before
   bool are_gaps_taken_ = false;  ///< a Poll has just taken all that it had told, and later pieces have come meanwhile

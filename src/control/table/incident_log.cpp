@@ -86,11 +86,11 @@ void IncidentLog::restore(const std::vector<Incident>& gaps) {
 
 void IncidentLog::describe(Status& status, bool tells_more) {
   const auto is_of = [&](const media::RouteStats& stats, bool selected) {
-    return std::ranges::any_of(status.playing, [&](const Playing& each) {
-      const Feed& feed = each.feed;
-      return feed.outputs.first == stats.output &&
-             (selected ? feed.selected() == stats.stream : feed.backup && feed.unselected() == stats.stream);
-    });
+    const auto playing = std::ranges::lower_bound(status.playing, stats.output, {},
+                                                  [](const Playing& it) { return it.feed.outputs.first; });
+    if (playing == status.playing.end() || playing->feed.outputs.first != stats.output) return false;
+    const Feed& feed = playing->feed;
+    return selected ? feed.selected() == stats.stream : feed.backup && feed.unselected() == stats.stream;
   };
   std::vector<media::RouteStats> unselected;
   std::erase_if(health_.routes, [&](const media::RouteStats& stats) {

@@ -391,7 +391,8 @@ LocalTime RouteClient::run(LocalTime now, const std::optional<Timeline>& clock) 
   note_switches(now, sample);
   next_run_ = std::min(next_run_, save(now));
   if (!window_.holds(table_, now)) {
-    if (switcher_.take_change()) health_.hurry();
+    if (switcher_.take_leave()) health_.hurry();
+    if (switcher_.take_change()) health_.note_switch(now);
     if (inbox_.is_new && !table_.open_receipts().empty()) health_.refresh(now);
   }
   next_run_ = std::min(next_run_, health_.run(now, clock));

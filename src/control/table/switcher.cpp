@@ -236,6 +236,7 @@ void Switcher::take_hold(LocalTime now) {
     watch(route.stream);
     if (route.backup) watch(route.backup->stream);
   }
+  has_left_ |= std::ranges::any_of(before, [&](const auto& it) { return !watched_.contains(it.first); });
   changed_ |= playing_ != patched_ || last_.show != show_switch_.version;
   if (last_.show != show_switch_.version) show_switch_ = {last_.show, last_.serial, last_.from};
   playing_ = patched_;

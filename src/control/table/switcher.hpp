@@ -64,6 +64,8 @@ class Switcher {
   bool take_news() { return std::exchange(news_, false); }
   /// Whether describe() has anything new to say since the last call.
   bool take_change() { return std::exchange(changed_, false); }
+  /// Whether it has left a stream since the last call. The leader frees that room only once it has been told.
+  bool take_leave() { return std::exchange(has_left_, false); }
   void describe(std::vector<Playing>& playing, LocalTime now) const;
 
  private:
@@ -125,6 +127,7 @@ class Switcher {
   Tails tails_;
   bool news_ = false;
   bool changed_ = false;
+  bool has_left_ = false;
 };
 
 }  // namespace corvane::control
