@@ -1,5 +1,7 @@
 #include "native/long_work.hpp"
 
+#include <utility>
+
 #include "native/host_clock.hpp"
 #include "os/scheduling.hpp"
 
@@ -21,13 +23,18 @@ void LongWork::run(const std::function<void()>& work, const std::function<void()
     if (wake_.sleep_until(machine_now() + 1s)) wake_.clear();
   } while (turn_ == Turn::working);
   wake_.raise();  // what else it was raised for is still waiting
+  if (thrown_) std::rethrow_exception(std::exchange(thrown_, nullptr));
 }
 
 void LongWork::serve(int priority) {
   pthread_setname_np(pthread_self(), "long-work");
   os::set_real_time_priority(priority);
   for (turn_.wait(Turn::idle); turn_ != Turn::closing; turn_.wait(Turn::idle)) {
-    (*work_)();
+    try {
+      (*work_)();
+    } catch (...) {
+      thrown_ = std::current_exception();
+    }
     turn_ = Turn::idle;
     wake_.raise();
   }

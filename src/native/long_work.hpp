@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <exception>
 #include <functional>
 #include <thread>
 
@@ -25,6 +26,7 @@ class LongWork {
 
   WakeEvent& wake_;
   const std::function<void()>* work_ = nullptr;
+  std::exception_ptr thrown_;
   std::atomic<Turn> turn_ = Turn::idle;
   std::jthread thread_;
 };

@@ -205,6 +205,8 @@ TEST_F(MutesPastLongWork, AreOnlyThoseThatFitAndHaveNotRun) {
   ASSERT_EQ(ask(earlier).outcome, Outcome::acknowledged);
   ASSERT_EQ(ask(mute(rack(0), 0)).outcome, Outcome::acknowledged);
   ASSERT_EQ(ask(mute(rack(1))).outcome, Outcome::acknowledged);
+  Request stale = mute(rack(4));
+  stale.ticket = desk().ticket() + 2;
   Request misspelt = mute(rack(2));
   std::get<Patch>(misspelt.action).settings.push_back({"nobody", 0, 1, Setting::mute, 1});
   EXPECT_EQ(desk().mute_ahead(mute(rack(3))), 0) << "no long work is under way";
@@ -213,6 +215,7 @@ TEST_F(MutesPastLongWork, AreOnlyThoseThatFitAndHaveNotRun) {
     desk().mute_ahead(earlier);
     EXPECT_EQ(desk().mute_ahead(mute(rack(1), 0)), 0);
     EXPECT_EQ(desk().mute_ahead(misspelt), 0);
+    EXPECT_EQ(desk().mute_ahead(stale), 0);
     EXPECT_EQ(desk().mute_ahead(mute(rack(3)), desk().show()->version - 1), 0);
     EXPECT_EQ(desk().mute_ahead(mute("rack-3?")), 10);
   });

@@ -7,7 +7,7 @@
 
 namespace corvane::control {
 
-void MuteBypass::run(const Plant& plant, const Mirrors& mirrors, const std::function<void()>& work) {
+void MuteBypass::run(const Plant& plant, const Mirrors& mirrors, Ticket ticket, const std::function<void()>& work) {
   if (!runner_ || plant_ != nullptr) return work();
   heard_.clear();
   for (const Plant::Device& device : plant.devices) {
@@ -15,13 +15,15 @@ void MuteBypass::run(const Plant& plant, const Mirrors& mirrors, const std::func
     if (mirror == mirrors.end()) continue;
     if (const std::optional<Status>& status = mirror->second.link().status()) heard_.emplace_back(&device, &*status);
   }
+  ticket_ = ticket;
   plant_ = &plant;
   runner_(work);
   plant_ = nullptr;
 }
 
 std::size_t MuteBypass::send(const Request& request, std::optional<ShowVersion> up_to) {
-  if (plant_ == nullptr || !is_of_mutes(request) ||
+  const bool is_stale = request.ticket.value_or(0) != 0 && request.ticket != ticket_;
+  if (plant_ == nullptr || is_stale || !is_of_mutes(request) ||
       !std::ranges::all_of(std::get<Patch>(request.action).settings, &OutputEdit::value))
     return 0;
   const std::uint64_t digest = digest_of_request(request);
