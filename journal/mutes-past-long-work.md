@@ -17,6 +17,7 @@ The next survey then ran that version on a draft of every table. A mute waited f
 The waiting thread reads only the plant's devices, their last statuses and the keys, which no long work alters.
 It sends a mute in the form that a controller with no store uses, which receivers already hold until the request itself has run. So nothing new is on the wire.
 Only a request that does nothing but mute, and whose names all fit, goes ahead. An unmute waits.
+So does a mute whose id is in the log. At first it went ahead, and a review found that a rack with no receipt for it then held it, since it never ran again.
 
 Long work is each compilation, a request that is not a small patch, the losses of an apply, queueing a version, and the lists of devices and scenes.
 

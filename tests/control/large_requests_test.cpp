@@ -205,6 +205,11 @@ TEST_F(MutesPastLongWork, AreOnlyThoseThatFitAndHaveNotRun) {
   ASSERT_EQ(ask(earlier).outcome, Outcome::acknowledged);
   ASSERT_EQ(ask(mute(rack(0), 0)).outcome, Outcome::acknowledged);
   ASSERT_EQ(ask(mute(rack(1))).outcome, Outcome::acknowledged);
+  Request reused = mute(rack(5));
+  reused.id = earlier.id;
+  Request refused = mute("nobody");
+  ASSERT_EQ(ask(refused).outcome, Outcome::refused);
+  refused.action = mute(rack(6)).action;
   Request stale = mute(rack(4));
   stale.ticket = desk().ticket() + 2;
   Request misspelt = mute(rack(2));
@@ -212,7 +217,9 @@ TEST_F(MutesPastLongWork, AreOnlyThoseThatFitAndHaveNotRun) {
   EXPECT_EQ(desk().mute_ahead(mute(rack(3))), 0) << "no long work is under way";
 
   beside_long_work([&] {
-    desk().mute_ahead(earlier);
+    EXPECT_EQ(desk().mute_ahead(earlier), 0);
+    EXPECT_EQ(desk().mute_ahead(reused), 0);
+    EXPECT_EQ(desk().mute_ahead(refused), 0);
     EXPECT_EQ(desk().mute_ahead(mute(rack(1), 0)), 0);
     EXPECT_EQ(desk().mute_ahead(misspelt), 0);
     EXPECT_EQ(desk().mute_ahead(stale), 0);

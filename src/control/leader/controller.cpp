@@ -35,7 +35,7 @@ bool is_large(const Request& request) {
 }  // namespace
 
 void Controller::run_long_work(const std::function<void()>& work) const {
-  term_ ? bypass_.run(show_.plant, term_->receivers().mirrors(), term_->ticket(), work) : work();
+  term_ ? bypass_.run(show_.plant, term_->receivers().mirrors(), term_->outcomes(), work) : work();
 }
 
 template <class Work>

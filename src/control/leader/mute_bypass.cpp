@@ -3,11 +3,13 @@
 #include <algorithm>
 
 #include "control/leader/leaderless_mutes.hpp"
+#include "control/leader/outcomes.hpp"
 #include "control/table/settings.hpp"
 
 namespace corvane::control {
 
-void MuteBypass::run(const Plant& plant, const Mirrors& mirrors, Ticket ticket, const std::function<void()>& work) {
+void MuteBypass::run(const Plant& plant, const Mirrors& mirrors, const Outcomes& outcomes,
+                     const std::function<void()>& work) {
   if (!runner_ || plant_ != nullptr) return work();
   heard_.clear();
   for (const Plant::Device& device : plant.devices) {
@@ -15,7 +17,9 @@ void MuteBypass::run(const Plant& plant, const Mirrors& mirrors, Ticket ticket, 
     if (mirror == mirrors.end()) continue;
     if (const std::optional<Status>& status = mirror->second.link().status()) heard_.emplace_back(&device, &*status);
   }
-  ticket_ = ticket;
+  ticket_ = outcomes.ticket();
+  accepted_ = outcomes.log().sorted_keys();
+  refused_ = outcomes.refusals().sorted_keys();
   plant_ = &plant;
   runner_(work);
   plant_ = nullptr;
@@ -26,6 +30,8 @@ std::size_t MuteBypass::send(const Request& request, std::optional<ShowVersion> 
   if (plant_ == nullptr || is_stale || !is_of_mutes(request) ||
       !std::ranges::all_of(std::get<Patch>(request.action).settings, &OutputEdit::value))
     return 0;
+  const RequestKey key = key_of(request.id);
+  if (std::ranges::binary_search(accepted_, key) || std::ranges::binary_search(refused_, key)) return 0;
   const std::uint64_t digest = digest_of_request(request);
   std::size_t sent = 0;
   const MuteParts parts = parts_of_mutes(request, *plant_, up_to);
@@ -35,7 +41,7 @@ std::size_t MuteBypass::send(const Request& request, std::optional<ShowVersion> 
     early.set_device(status->device);
     early.set_status(status->sequence);
     proto::EarlyMutes::Mute& mute = *early.add_mutes();
-    mute.set_request(key_of(request.id));
+    mute.set_request(key);
     mute.set_digest(digest);
     for (const OutputEdit* edit : parts.at(device)) {
       if (std::ranges::count(mute.leaderless_names(), edit->receiver) == 0) mute.add_leaderless_names(edit->receiver);

@@ -30,6 +30,7 @@ class Outcomes final : public Receivers::Listener {
 
   Ticket ticket() const { return ticket_; }
   const RequestLog& log() const { return accepted_; }
+  const RequestLog& refusals() const { return refused_; }
   void forget_inherited_recalls() { accepted_.forget_inherited_recalls(); }
 
   /// How a request stands, with what it waits for. Empty if neither log has it.

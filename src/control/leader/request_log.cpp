@@ -92,6 +92,13 @@ const RequestLog::Entry* RequestLog::find(RequestKey request, std::optional<std:
   return nullptr;
 }
 
+std::vector<RequestKey> RequestLog::sorted_keys() const {
+  std::vector<RequestKey> keys;
+  keys.reserve(numbers_.size());
+  for (const auto& [key, number] : numbers_) keys.push_back(key);
+  return keys;
+}
+
 bool RequestLog::has_stored(RequestKey request) const {
   const Entry* entry = find(request);
   return entry && number_of(*entry) <= last_stored_;

@@ -50,6 +50,8 @@ class RequestLog {
   /// The latest with that id and, if it is given, that digest.
   const Entry* find(RequestKey request, std::optional<std::uint64_t> digest = {}) const;
 
+  std::vector<RequestKey> sorted_keys() const;
+
   /// Gives an entry from find() or pending() to be changed, and has the next commit save it.
   Entry& edit(const Entry& entry);
 

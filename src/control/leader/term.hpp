@@ -24,6 +24,7 @@ class Term final : private ShowHost {
   const ShowLeader& show() const { return show_; }
   Receivers& receivers() { return receivers_; }
   const RequestLog& log() const { return outcomes_.log(); }
+  const Outcomes& outcomes() const { return outcomes_; }
   Memos& memos() { return memos_; }
   Ticket ticket() const { return outcomes_.ticket(); }
   Leadership leadership() const;
