@@ -27,6 +27,9 @@ constexpr std::size_t kRecordsBetweenLooks = 1000;
 /// A queue has this many times the room that most nodes ever use.
 constexpr std::size_t kSpareRoom = 32;
 
+/// While the log's thread is held up, such a device's first lane would meet a page fault in nearly every turn.
+constexpr std::size_t kWideOutputs = 32;
+
 /// A lane writes a record for each packet that the node sends. The show may give it more streams as it runs.
 std::size_t room_to_send(const show::Show& show, NodeId node) {
   constexpr std::size_t kRoomForPictures = 16'384;
@@ -101,6 +104,7 @@ NodeLog::NodeLog(const show::Show& show, NodeId node, std::size_t threads,
       merger_(threads),
       fired_(show.nodes[node].outputs) {
   for (std::size_t thread = 0; thread < threads; ++thread) inputs_.emplace_back(room_for(thread));
+  if (threads > 1 && node_.outputs >= kWideOutputs) inputs_[1].queues.front().touch_room_for(inputs_[1].room);
   LogTime::set_time_zone(show.timing.time_zone_minutes);
   thread_ = std::jthread([this](const std::stop_token& stop) {
     os::wake_with_others();
