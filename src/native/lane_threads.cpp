@@ -55,6 +55,7 @@ void run_lanes(std::span<const std::unique_ptr<MediaLane>> lanes,
   }
   os::prefer_short_time_slices();
   os::wake_promptly();
+  os::forgo_restartable_sequences();
   if (probe != nullptr) probe->place_thread(1);
   MediaLane& first = *lanes.front();
   // `stop` feeds the service's watchdog, so it is asked only while both threads are running.

@@ -7,6 +7,9 @@
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
+#if __has_include(<sys/rseq.h>)
+#include <sys/rseq.h>
+#endif
 
 #include <csignal>
 #include <cstdint>
@@ -114,6 +117,15 @@ void prefer_short_time_slices() {
 void wake_promptly() { prctl(PR_SET_TIMERSLACK, 1); }
 
 void wake_with_others() { prctl(PR_SET_TIMERSLACK, 2'000'000); }
+
+void forgo_restartable_sequences() {
+#ifdef RSEQ_SIG
+  constexpr std::size_t kRegisteredBytes = 32;
+  if (__rseq_size == 0) return;
+  syscall(SYS_rseq, static_cast<char*>(__builtin_thread_pointer()) + __rseq_offset, kRegisteredBytes,
+          RSEQ_FLAG_UNREGISTER, RSEQ_SIG);
+#endif
+}
 
 void rouse(int id) { kill(id, SIGURG); }
 

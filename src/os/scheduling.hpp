@@ -43,6 +43,10 @@ void wake_promptly();
 /// Lets an ordinary thread's sleeps last up to 2 ms longer, so that they end with another thread's timer interrupt.
 void wake_with_others();
 
+/// Spares the calling thread the kernel's upkeep of restartable sequences, which reads a cold page after each sleep.
+/// Its sched_getcpu() is then a little slower. See journal/cheap-turns.md.
+void forgo_restartable_sequences();
+
 /// Ends the sleep of the process `id`, if it has called sleep_lightly(). Any other takes no notice.
 void rouse(int id);
 void sleep_lightly();
