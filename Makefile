@@ -101,7 +101,7 @@ sanitize: $(BUILD)-address/build.ninja $(BUILD)-thread/build.ninja
 	cmake --build $(BUILD)-thread -j $(JOBS) --target corvane $(patsubst %,%_test,physics worlds nodes api store plant)
 	$(call sanitized,thread) ctest --test-dir $(BUILD)-thread -j $(JOBS) --output-on-failure \
 	  -R '^(physics|worlds|nodes|api|store)\.|^plant\..*[Tt]hread'
-	$(call sanitized,thread) $(PYTHON) -m pytest -m 'not soak' -k 'not deadlines' $(call blackbox_files,jack native_edits media_threads api nmos up monitoring)
+	$(call sanitized,thread) $(PYTHON) -m pytest -m 'not soak' -k 'not deadlines' $(call blackbox_files,jack native_edits media_threads memory_ports api nmos up monitoring)
 	@echo "A fleet cannot keep its deadlines under ThreadSanitizer, so only the sanitizer's verdict counts here."
 	$(call sanitized,thread) sh -c '$(PYTHON) -m pytest -q --tb=no $(call blackbox_files,machines) -k "plays_on_when and realtime"; true'
 

@@ -1,6 +1,7 @@
 """The rack's own program, as nodes and as switches, on memory ports: no laboratory, namespace or privilege."""
 
 import contextlib
+import signal
 
 import pytest
 from memory_machine import Machine
@@ -87,3 +88,22 @@ def test_no_sample_is_lost_at_10_ms_while_each_lane_stalls_in_turn(machine):
         device.await_line("takeovers by the second lane")
     amp.interrupt()
     assert_played(pace, read_sound(folder / "amp.wav"), machine.noise, seconds=2.5)
+
+
+@at_paces("content")
+def test_two_lanes_play_the_right_sound_when_their_switches_wake_the_standby_after_each_freeze(machine):
+    folder, pace = machine.folder, machine.pace
+    machine.show.write_text(machine.show.read_text().replace('to = "box"', 'to = "amp"'))
+    machine.start_switch("blue")
+    machine.start_node("grandmaster", "gm", "--disk", folder / "gm.disk")
+    box = machine.start_node("run", "box", "--lanes", 2, "--api", machine.api, key="show")
+    amp = machine.start_node("device", "amp", "--lanes", 2, "--listen", folder, "--disk", folder / "amp.disk")
+    amp.await_line("plays music")
+    for device in (box, amp) * 10:
+        pace.send(signal.SIGSTOP, [device.process.pid])
+        pace.sleep(0.03)
+        pace.send(signal.SIGCONT, [device.process.pid])
+        pace.sleep(0.07)
+    await_more_sound(pace, folder / "amp.wav")
+    amp.interrupt()
+    assert_played(pace, read_sound(folder / "amp.wav"), machine.noise, seconds=1)
