@@ -31,7 +31,7 @@ bool has_unseen_feed(const CheckContext& context, StreamId stream) {
 }
 
 Spans feed_outages(const CheckContext& context, StreamId stream, NodeId cables) {
-  const Spans always(between(TrueTime{}, TrueTime::never()));
+  Spans always(between(TrueTime{}, TrueTime::never()));
   if (has_unseen_feed(context, stream)) return always;
   const show::Stream& own = context.show.streams[stream];
   const NodeId socket = *physics::socket_of_feed(context.show, own);

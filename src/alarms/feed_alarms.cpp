@@ -79,8 +79,8 @@ std::string effect_of(const WrongClock& wrong) {
 }
 
 std::string advice_on(const WrongClock& wrong) {
-  const std::string lock = fmt::format("{} its sender to this show's grandmaster, and patch it from its present SDP.",
-                                       wrong.is_on_show_time ? "If our own clocks have no alarm, lock" : "Lock");
+  std::string lock = fmt::format("{} its sender to this show's grandmaster, and patch it from its present SDP.",
+                                 wrong.is_on_show_time ? "If our own clocks have no alarm, lock" : "Lock");
   if (!wrong.is_on_show_time && std::holds_alternative<media::VideoFormat>(wrong.format)) return lock;
   return fmt::format("{} Or {}.", lock, media::advice_on_other_clock(wrong.format));
 }

@@ -91,7 +91,7 @@ Result<Exit> add_stream(AddArguments& arguments) {
     if (!sdp) return tl::unexpected(sdp.error());
     body["sdp"] = *sdp;
   }
-  const Result<Exit> exit = client.change("PUT", "/api/v1/streams/" + http::percent_encoded(stream.name), body);
+  Result<Exit> exit = client.change("PUT", "/api/v1/streams/" + http::percent_encoded(stream.name), body);
   if (exit == Exit::ok && body.contains("sdp")) await_feed(client, stream.name);
   return exit;
 }

@@ -46,8 +46,8 @@ Result<std::string> feed_sdp(std::string_view text) {
   return wire::parse_sdp(text, wire::Unicast::allowed).and_then([](const wire::Sdp& given) {
     wire::Sdp sdp{.name = given.name, .media = {given.media.format, given.media.payload_type}, .paths = given.paths};
     std::ranges::copy_if(given.extensions, std::back_inserter(sdp.extensions), declares_renumbering);
-    const std::string written = wire::write_sdp(sdp);
-    return feed_source(written).map([&](const FeedSource&) { return written; });
+    std::string written = wire::write_sdp(sdp);
+    return feed_source(written).map([&](const FeedSource&) { return std::move(written); });
   });
 }
 
