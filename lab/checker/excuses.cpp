@@ -144,6 +144,7 @@ Grounds Excuses::grounds(const Delivery& delivery, NodeId sender) {
   all["no-show-time"] = delivery.stamped_in(context_.without_time[sender]) - captured(delivery);
   if (context_.show.streams[delivery.stream].feed)
     all["lost-feed"] += delivery.stamped_in(prolonged(context_.without_time[sender], kFeedTiming));
+  if (has_unseen_feed(context_, delivery.stream)) all["lost-feed"] += Spans(delivery.packets) - captured(delivery);
   all["muted-while-unlocked"] = delivery.stamped_in(context_.may_mute[delivery.receiver], in_flight);
   if (!delivery.cadence.is_video() || !is_shifted(context_, delivery)) return all;
   // The frames of a camera with another renumbering fall between the receiver's, and each counts as the next.

@@ -31,15 +31,14 @@ bool has_unseen_feed(const CheckContext& context, StreamId stream) {
 }
 
 Spans feed_outages(const CheckContext& context, StreamId stream, NodeId cables) {
-  Spans always(between(TrueTime{}, TrueTime::never()));
-  if (has_unseen_feed(context, stream)) return always;
+  if (has_unseen_feed(context, stream)) return {};
   const show::Stream& own = context.show.streams[stream];
   const NodeId socket = *physics::socket_of_feed(context.show, own);
   const media::FeedSource source = own.feed->source();
   const Spans not_sent = times_not_sent(context, stream, cables) + context.history.node(cables).not_in_show;
   std::vector<Join> joins;
   for (const Span span : not_sent) joins.push_back({span});
-  Spans on_all = always;
+  Spans on_all(between(TrueTime{}, TrueTime::never()));
   for (const Leg leg : kLegs) {
     const media::Flow& flow = source.stream.flows[leg];
     if (flow.exists() && (!source.is_unicast(leg) || flow.group.address == show::address_of(cables, leg)))

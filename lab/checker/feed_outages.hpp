@@ -9,7 +9,7 @@ namespace corvane::checker {
 bool has_unseen_feed(const CheckContext& context, StreamId stream);
 
 /// For a stream with a feed, at the box on `cables`: when faults kept the feed from it on every leg, and the time that
-/// it then has to measure the feed's clock.
+/// it then has to measure the feed's clock. Empty for a feed that is unseen.
 Spans feed_outages(const CheckContext& context, StreamId stream, NodeId cables);
 
 }  // namespace corvane::checker

@@ -84,6 +84,12 @@ link = ["truck.*", "desk.*"]
   EXPECT_EQ(night.report().verdict(Promise::play), checker::Verdict::broken);
 }
 
+TEST(TheChecker, ExcusesAFeedThatNobodySends) {
+  const Rehearsal night(plant("10.1.0.200", "10.2.0.200"), "duration = \"3s\"");
+  EXPECT_TRUE(night.holds());
+  EXPECT_TRUE(night.report().excused.contains("lost-feed"));
+}
+
 TEST(TheChecker, HearsASlipASwapOrSilenceInAFeedsTones) {
   std::vector<std::uint8_t> sound(50 * 6);
   for (std::int64_t first = 0; first < 48; ++first) {
