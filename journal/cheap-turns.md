@@ -55,12 +55,22 @@ It [had more gaps](cheap-nodes.md#the-standbys-watchdog) on a crowded host. Thes
 - An alarm is only ever moved. A first lane that stalls between two stores leaves one that is past, which rings.
 
 We feared that the cover would depend on a switch's core. But either colour's switch rings, and with both stalled there is nothing to play.
-With the timers the host's cores were full, and stopped for 48 ms at a time. With the watchdog no run had a stall of over 10 ms.
+With the timers the quiet host's cores were full, and one stopped for 48 ms. With the watchdog no run had a stall of over 10 ms.
+
+`bench/take-cores` on the busy host, with 44 devices at 15 ms for 20 s. Each pair ran side by side, from one build:
+
+| Pair | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| Avoidable gaps: timer; watchdog | 0; 0 | 91; **12,250** | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 203; 174 | 0; 0 |
+| p99.99, ms | 10.2; 9.9 | 13.1; 21.8 | 10.2; 9.8 | 7.5; 7.2 | 7.3; 6.9 | 7.3; 6.9 | 15.1; 14.8 | 10.1; 8.9 |
+
+Two more runs, both with the watchdog, had 966 and 1,067 gaps, beside stalls of 118 and 31 ms. Those and pair 2 were not traced. Other real-time work shared the host.
 
 ### The forecast
 
 The list is made anew at the end of each turn, while all is warm. So it has the very lines of rings and slots that come next, and nothing can outlive its owner.
-A list made once, as the rig's is, would miss half of them. After it, a turn finds 131 of its 473 lines unasked for, most of them constants that all processes share.
+On the quiet host its gain is **not shown**: whole runs without it took 18.0 cores at 10 ms and 14.2 at 30, within that host's drift, and halves were not run there.
+With it, a turn finds 131 of its 473 lines unasked for, most of them constants that all processes share.
 
 ## What did not work
 
@@ -71,11 +81,11 @@ A list made once, as the rig's is, would miss half of them. After it, a turn fin
 | `clock_nanosleep` in place of the futex, so that control cannot wake a resting lane | 0.5% more, by halves |
 
 **Wrong guess:** that the caches were nearly all, as the flat profile and the small program suggested. With the misses overlapped, a frame still costs 1.2 µs at an
-amplifier and at a desk alike. That is its 2,200 instructions, at the speed of a core that shares its units with another.
+amplifier and at a desk alike. That fits its 2,200 instructions, on a core that probably shares its units with another.
 
 ## What stands in the way
 
-The quiet host, in the cheapest and the dearest of three runs at 10 ms, and one at 30. Rests were 2 and 8 ms.
+The quiet host, in the cheapest and the dearest of three runs at 10 ms, and one at 30. The build still had the switch's first passes, and restartable sequences. Rests were 2 and 8 ms.
 
 | Cores | 10 ms | 30 ms | Which is |
 |---|---|---|---|
@@ -86,6 +96,9 @@ The quiet host, in the cheapest and the dearest of three runs at 10 ms, and one 
 | control | 1.0 to 1.2 | 1.1 | 32 cold turns a second |
 | logs, standbys and the launcher | 1.4 to 1.5 | 1.1 | |
 | **all** | **16.9 to 19.5** | **13.9** | four times the limit |
+
+Whole runs of 17 s, with their start, took 18.9 to 20.6 cores at 10 ms and 15.5 at 30. All three at 10 ms missed deadlines as the plant started, as did three of the eight with a change
+switched off or added. No bad night was run with this build.
 
 **The aims of 11 and 6 are missed.** No function has a tenth of a desk or a switch, and a quarter of a small device's turn is the kernel.
 
@@ -98,4 +111,4 @@ The quiet host, in the cheapest and the dearest of three runs at 10 ms, and one 
 | A build guided by profiles | perhaps 2; not tried | It doubles the build |
 
 Memory is 3.7 GiB, and the aim of 2 is missed. An amplifier has about 5 MiB: 2.4 of heap, much of it the show's nodes, links and streams, and 1.1 that the loader
-relocates for libraries that it never calls. A service that locks its memory still holds the whole of its log's queues.
+relocates for libraries that it never calls. A log's queue is touched for twice its longest backlog so far, and wholly for a wide device's first lane. A service that locks its memory still holds the whole of its log's queues.
