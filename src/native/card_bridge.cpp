@@ -25,6 +25,9 @@ constexpr int kOutputRingBits = 19;
 /// The card's thread fetches a ring's samples while it works on the channels before.
 constexpr std::size_t kChannelsAhead = 4;
 
+/// A lane sends the first stream of a larger card while the rest are recorded.
+constexpr std::size_t kFirstInputs = 64;
+
 void prefetch(const float* samples, std::size_t count) {
   for (std::size_t at = 0; at < count; at += 16) __builtin_prefetch(samples + at);
 }
@@ -89,7 +92,9 @@ std::optional<std::size_t> CardBridge::slowest_input(std::span<const std::size_t
 bool CardBridge::is_undelivered(std::span<const std::size_t> channels, media::SampleTime end) const {
   const std::size_t count = inputs();
   const std::int64_t margin = delivered_until_ - end.n;
-  return std::ranges::any_of(channels, [&](std::size_t it) { return it < count && inputs_.delay_in_use(it) > margin; });
+  return std::ranges::any_of(channels, [&](std::size_t it) {
+    return it < count && inputs_.delay_in_use(it) > margin && is_short_of(it, end);
+  });
 }
 
 bool CardBridge::is_overdue(TrueTime now) const { return now >= next_period_.load() + period_time() + kMostLag; }
@@ -134,7 +139,7 @@ void CardBridge::exchange(TrueTime now, Duration ahead, std::size_t frames, std:
   pace_.advance(period);
   if (pace_.word_clock() != word_clock_) choose_filters();
   drift_ppm_.store(pace_.drift_ppm(), std::memory_order_relaxed);
-  record(in, frames);
+  record(in, frames, for_inputs);
   next_period_ = pace_.next_period();
   delivered_until_ = recorded_until_.n;
   if (for_inputs != nullptr) for_inputs->raise();
@@ -143,7 +148,7 @@ void CardBridge::exchange(TrueTime now, Duration ahead, std::size_t frames, std:
 }
 
 // Each direction aims at where the period ends, so neither gathers an error.
-void CardBridge::record(std::span<const float* const> in, std::size_t frames) {
+void CardBridge::record(std::span<const float* const> in, std::size_t frames, WakeEvent* for_inputs) {
   for (std::size_t channel = 0; channel < in.size(); ++channel) inputs_.join(channel, starts_);
   const double step = (static_cast<double>(frames) - from_card_.position()) /
                       (static_cast<double>(pace_.position() - recorded_until_) + pace_.fraction());
@@ -159,6 +164,7 @@ void CardBridge::record(std::span<const float* const> in, std::size_t frames) {
       from_card_.run(inputs_.own(channel).history, in[channel] + done, samples.data());
       media::to_levels(samples.data(), levels.data(), pass.written);
       deliver(channel, recorded_until_ - inputs_.delay_in_use(channel), std::span(levels).first(pass.written));
+      if (channel == kFirstInputs && done + pass.read == frames && for_inputs != nullptr) for_inputs->raise();
     }
     recorded_until_.n += static_cast<std::int64_t>(pass.written);
     done += pass.read;

@@ -136,7 +136,7 @@ class CardBridge {
     return span.until.n <= filled_[channel].until && span.from.n >= filled_[channel].from;
   }
   void deliver(std::size_t channel, media::SampleTime first, std::span<const std::uint32_t> levels);
-  void record(std::span<const float* const> in, std::size_t frames);
+  void record(std::span<const float* const> in, std::size_t frames, WakeEvent* for_inputs);
   void play(std::span<float* const> out, std::size_t frames);
   void restart();
   void choose_filters();
