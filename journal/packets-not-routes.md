@@ -62,7 +62,7 @@ The sim's report for the club, with mono routes and delays added, was the same b
 **Runs that went badly.** When the host withheld a quarter of the machine, every build lost most of its sound, and scattered routes took 213% where whole ones took 63.
 A packet that is late is refused for the group, and each route then judges and reports it. In one run with no such excuse, one desk took 20% of a core and both played almost nothing. Its log was not kept, and we did not find the cause.
 
-**Not built.**
+**Not built** then. [A later entry](wakes-and-bursts.md) goes on from here.
 - Sending a card's period as one GSO burst. It would flatter the benchmark, whose veths never cut a burst, and an earlier trial in which the kernel did cut them gained nothing.
 - One reading of the clock for a burst of pictures. It is 4% of the wall's lane, and a packet would then be called in time when it was not.
 - Sharing streams among lanes, which 1,024 channels and 2160p50 need.
