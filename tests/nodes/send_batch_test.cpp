@@ -18,7 +18,7 @@ struct Cable final : QuietPlatform {
 
 TEST(ACardsPeriod, GoesAsOneBurstThatNoFlushCutsButALonePacketAndAFilesBacklogDoNot) {
   Cable cable;
-  SendBatch batch(cable);
+  SendBatch batch(cable, media::FeedInput::Lane::first);
   media::TagKeys keys;
   keys.count = 1;
   std::vector<Sending> streams;
