@@ -23,9 +23,14 @@ constexpr Duration kAbsence = 500ms;
 /// A sender that really goes back by less is silent until it has passed its former timestamp.
 constexpr Duration kOldestReplay = 6s;
 
-/// A feed that comes this much earlier than it is read, or later than its buffer, for so many windows begins again.
+/// A feed that comes this much earlier than it is read, for so many windows, begins again.
 constexpr double kMostEarlySeconds = 0.05;
-constexpr int kWindowsAstray = 4;
+constexpr int kWindowsEarly = 4;
+
+/// One that is this late has stalled, and is catching up, unless it gains less than kCatchingUp in so many windows.
+constexpr double kStalled = 3e-3;
+constexpr double kCatchingUp = 5e-3;
+constexpr int kWindowsLate = 10;
 
 /// Legs that are further apart for so many windows have paths of different lengths.
 constexpr double kSamePath = 200e-6;
@@ -87,7 +92,7 @@ void FeedTracker::begin_run(std::uint32_t timestamp, ShowTime arrived) {
   last_kept_ = arrived;
   usual_lag_ = slowest_ = 0;
   legs_ = {};
-  windows_astray_ = 0;
+  windows_early_ = windows_late_ = 0;
   fit_.clear();
   buffered_.reset();
 }
@@ -109,18 +114,25 @@ void FeedTracker::end_window() {
   std::shift_right(spreads_.begin(), spreads_.end(), 1);
   spreads_.front() = slowest_ - quickest;
 
-  const double late = quickest - usual_lag_;
-  const bool is_astray = buffered_ && (late > seconds(*buffered_) || late < -kMostEarlySeconds);
-  windows_astray_ = is_astray ? windows_astray_ + 1 : 0;
-  if (!is_astray) fit_.add(point_of_window());
+  if (!buffered_ || shows_its_clock(quickest - usual_lag_)) fit_.add(point_of_window());
   if (!buffered_) usual_lag_ = quickest;
-  is_run_over_ |= windows_astray_ >= kWindowsAstray || (buffered_ && fit_.is_rate_beyond(kMostRateError));
+  is_run_over_ |= buffered_ && fit_.is_rate_beyond(kMostRateError);
 
   slowest_ = usual_lag_ - seconds(FeedBuffer::kMostEarly);
   for (const Leg leg : kLegs) {
     legs_[leg].quickest.reset();
     legs_[leg].missed_lately *= kFading;
   }
+}
+
+/// Of a window whose quickest packet was so `late`. It ends a run that stays too far from where it is read.
+bool FeedTracker::shows_its_clock(double late) {
+  windows_early_ = late < -kMostEarlySeconds ? windows_early_ + 1 : 0;
+  windows_late_ = late <= kStalled || late < latest_ - kCatchingUp ? 0 : windows_late_ + 1;
+  latest_ = windows_late_ == 0 ? late : std::max(latest_, late);
+  const bool stays_late = windows_late_ >= kWindowsLate;
+  is_run_over_ |= windows_early_ >= kWindowsEarly || (stays_late && late > seconds(*buffered_));
+  return windows_early_ == 0 && (late <= kStalled || stays_late);
 }
 
 /// The delay must not change when a leg goes, comes or takes another path. So the leg that is nearer to the estimate

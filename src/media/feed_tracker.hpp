@@ -62,6 +62,7 @@ class FeedTracker {
   End end_of_run() const;
   void begin_run(std::uint32_t timestamp, ShowTime arrived);
   void end_window();
+  bool shows_its_clock(double late);
   ArrivalFit::Point point_of_window();
   void start_playing(ShowTime now);
   void plan_until(std::int64_t end, ShowTime now);
@@ -81,7 +82,9 @@ class FeedTracker {
   std::int64_t window_ = 0;  ///< they are numbered as the segments are
   double slowest_ = 0;       ///< in this window, the greatest lag of a packet's first sample
   std::array<double, ArrivalFit::kFewestPoints> spreads_{};  ///< of the lags in each of the last windows
-  int windows_astray_ = 0;
+  int windows_early_ = 0;
+  int windows_late_ = 0;  ///< in a row, without catching up
+  double latest_ = 0;     ///< the most by which one of those was late
 
   ArrivalFit fit_;
   FeedServo servo_;

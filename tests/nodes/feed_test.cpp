@@ -128,6 +128,19 @@ TEST(AFeed, ThatIsLaterThanItsBufferIsSentLateAndNotLost) {
   EXPECT_EQ(bench.missing, 0);
 }
 
+TEST(AFeed, WhoseSenderStallsAndCatchesUpSlowlyKeepsItsTiming) {
+  for (const Duration stall : {70ms, 200ms}) {
+    FeedBench bench(1, {80ms, 80ms});
+    bench.run_for(3s);
+    Duration behind = stall;
+    bench.far.jitter = [&](Random& /*random*/) { return behind = std::max<Duration>(behind - 50us, 0ns); };
+    bench.run_for(6s);
+    EXPECT_NEAR(static_cast<double>(bench.missing), stall < 80ms ? 0 : 2400, stall < 80ms ? 0 : 100);
+    EXPECT_LT(bench.delay_range_ms(), 0.2);
+    EXPECT_GT(bench.least_sinad_db(), 100);
+  }
+}
+
 TEST(AFeed, ReturnsAtOnceAfterASilenceAndWithinASecondAfterItsSenderStartsAgain) {
   FeedBench bench;
   bench.run_for(3s);
