@@ -239,4 +239,5 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [third-reading-routes](third-reading-routes.md) | A third reading of the fixes to routes, media and the checker |
 | [third-reading-timing](third-reading-timing.md) | A third reading of the latest timing fixes |
 | [breaking-stock-peers-cards-and-feeds](breaking-stock-peers-cards-and-feeds.md) | An independent test of stock peers, cards, feed clocks and cameras |
+| [breaking-the-report](breaking-the-report.md) | An independent test of the report of breaks |
 | [breaking-the-switch](breaking-the-switch.md) | An independent test of the switch, memory ports, trunks and the installed rehearsal |

@@ -56,3 +56,15 @@ So the pending reply and `feed-clock` give the command. A stream that claims no 
 
 The fake clock ends short sleeps on its own milliseconds, so a sender that is 40 ppm off seems exact, and steps by 1 ms every 25 s. Exact sleeps for the senders made it 40 times slower than real time.
 So one show has no error, and only its feed is asked for the right rate. The other direction is the harder case of a sender on a timer.
+
+| Run | Result |
+|---|---|
+| Installed, 9 s on the fake clock, each leg cut | No click. The delay's range is 0.37 ms, two arrays are 0.0014 samples apart, and SINAD is 111 dB or more. |
+| Simulated, an hour, each leg cut for 10 minutes | 7,197,810 packets, no avoidable gap and no click. Two arrays are 18 ns apart. |
+| Installed, an hour on the real clock, with a buffer of 500 ms, while 32 cores bore a load of 100 to 350 | **Failed** after 50 minutes, on clicks. The two directions had 64 and 26 dB, ranges of 2.2 and 11.2 ms, and arrays 0.06 and 0.11 samples apart. Both rates were right within 0.25 ppm. |
+
+In that hour the host stalled once for everything, and the shows' own streams broke too. Three more times only a feed broke, for up to 4 s.
+A bench test shows the likely cause: a sender that stalled and caught up slowly was taken for a new run, and its late packets misled the fit. Now such windows are ignored while they gain 5 ms a second.
+The hour has not been run since, so **the installed hour has never passed**, and it is not known how much of the poor SINAD and range this explains.
+
+Also not done: 2,000 nights (there were 290, with the two finds above), and a measurement of a show with no feed, beyond `test_turn_work.py`.
