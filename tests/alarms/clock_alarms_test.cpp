@@ -53,7 +53,7 @@ TEST(AClockBehindATrunk, IsWellUntilItsBoundTakesAQuarterOfTheLatency) {
     const Scene scene{show, leader, hearsay, {}, leader};
     std::vector<Alarm> alarms;
     find_clock_trouble(scene, alarms);
-    const std::vector<std::string> notes = notes_on_clocks(scene, clocks_at_their_best(scene));
+    std::vector<std::string> notes = notes_on_clocks(scene, clocks_at_their_best(scene));
     EXPECT_EQ(std::ranges::count(alarms, Cause::clock_adrift, &Alarm::cause), notes.empty() ? 1 : 0);
     return notes;
   };
