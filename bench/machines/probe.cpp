@@ -3,7 +3,7 @@
 //   c++ -std=c++20 -O2 -pthread probe.cpp -o probe
 //   probe SECONDS BYTES OWN_PLACE HOST...        on each machine
 //
-// Every 4 ms it sends BYTES to every other host. For each second in which a path or a core was over 30 ms late,
+// Every 20 ms it sends BYTES to every other host. For each second in which a path or a core was over 30 ms late,
 // it prints the Unix time, which it was, and by how much. A path's delay is counted from its quickest.
 #include <netdb.h>
 #include <sched.h>
@@ -55,8 +55,8 @@ void watch_core(unsigned core, Clock::time_point end) {
   sched_setaffinity(0, sizeof only, &only);
   take_top_priority();
   for (double before = now_ms(); Clock::now() < end;) {
-    std::this_thread::sleep_for(2ms);
-    const double late = now_ms() - before - 2;
+    std::this_thread::sleep_for(10ms);
+    const double late = now_ms() - before - 10;
     if (late > kWorthSayingMs) std::printf("%.3f core %u late %.0f\n", unix_s(), core, late);
     before = now_ms();
   }
@@ -67,7 +67,7 @@ void send_all(int socket, std::size_t bytes, std::size_t own, const std::vector<
   take_top_priority();
   std::vector<char> datagram(std::max(bytes, sizeof(Stamp)));
   long number = 0;
-  for (auto due = Clock::now(); due < end; due = std::max(due + 4ms, Clock::now()), ++number) {
+  for (auto due = Clock::now(); due < end; due = std::max(due + 20ms, Clock::now()), ++number) {
     std::this_thread::sleep_until(due);
     const Stamp stamp{own, number, now_ms()};
     std::memcpy(datagram.data(), &stamp, sizeof stamp);
@@ -89,7 +89,7 @@ void hear(Path& path, const Stamp& stamp) {
 
 void report(std::vector<Path>& paths) {
   for (std::size_t from = 0; Path & path : paths) {
-    if (std::max(path.delay_ms, path.silence_ms) > kWorthSayingMs || path.lost > 0) {
+    if (std::max(path.delay_ms, path.silence_ms - 20) > kWorthSayingMs || path.lost > 0) {
       std::printf("%.3f from %zu delay %.0f silence %.0f lost %ld\n", unix_s(), from, path.delay_ms, path.silence_ms,
                   path.lost);
     }
