@@ -79,6 +79,7 @@ void send_all(int socket, std::size_t bytes, std::size_t own, const std::vector<
 
 void hear(Path& path, const Stamp& stamp) {
   const double now = now_ms();
+  if (stamp.number == 0) path = {};  // the sender has restarted, perhaps with another clock
   path.quickest_ms = std::min(path.quickest_ms, now - stamp.sent_ms);
   path.delay_ms = std::max(path.delay_ms, now - stamp.sent_ms - path.quickest_ms);
   if (path.next >= 0) path.silence_ms = std::max(path.silence_ms, now - path.heard_ms);

@@ -1,5 +1,6 @@
 #include "evidence/rotating_log.hpp"
 
+#include <fstream>
 #include <utility>
 
 #include "base/overloaded.hpp"
@@ -65,7 +66,9 @@ Result<> RotatingLog::begin_segment() {
   const std::vector<Fact> carried = in_force();
   header_.previous_end = last_;
   header_.carried = static_cast<std::uint32_t>(carried.size());
+  std::ofstream(files_.records).close();  // so that its name is synced with the header's
   if (Result<> saved = save(header_, files_.header); !saved) {
+    std::filesystem::remove(files_.records, error);
     std::filesystem::remove(files_.header, error);
     return saved;
   }

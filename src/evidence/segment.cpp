@@ -1,5 +1,8 @@
 #include "evidence/segment.hpp"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <charconv>
 #include <fstream>
@@ -9,6 +12,16 @@
 #include "media/packetiser.hpp"
 
 namespace corvane::evidence {
+namespace {
+
+bool sync_to_disk(const std::filesystem::path& path) {
+  const int opened = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  const bool is_synced = fsync(opened) == 0;
+  if (opened >= 0) close(opened);
+  return is_synced;
+}
+
+}  // namespace
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentNode, name, role, uid, clock)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentStream, name, key, format)
@@ -48,8 +61,10 @@ Result<> save(const SegmentHeader& header, const std::filesystem::path& file) {
   std::ofstream out(draft);
   write_json(header, out);
   std::error_code error;
-  if (out) std::filesystem::rename(draft, file, error);
-  if (out && !error) return {};
+  // Without its header, none of a segment's records can be read.
+  const bool is_written = out.flush() && sync_to_disk(draft);
+  if (is_written) std::filesystem::rename(draft, file, error);
+  if (is_written && !error && sync_to_disk(file.parent_path() / ".")) return {};
   std::filesystem::remove(draft, error);
   return fail("cannot write {}", file.string());
 }

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/random.hpp"
+#include "base/synced_folder.hpp"
 
 namespace corvane::evidence {
 namespace {
@@ -45,6 +46,21 @@ TEST_F(ARotatingLog, NeverOutgrowsItsSizeThroughManyStartsAndUsesMostOfIt) {
   }
   EXPECT_GT(segments_in(folder).front().number, 1);
   EXPECT_GT(size(), kMostBytes / 2);
+}
+
+TEST_F(ARotatingLog, KeepsWhatItHasSyncedThroughAPowerCut) {
+  test::SyncedFolder disk;
+  RotatingLog log(folder, kMostBytes, {});
+  append_second(log);
+  log.sync();
+  log.name_streams({{1, "music"}});
+  const fs::path left = folder / "left";
+  fs::create_directory(left);
+  disk.copy_to(left);
+  const std::vector<SegmentFiles> segments = segments_in(left);
+  ASSERT_EQ(segments.size(), 1);
+  EXPECT_EQ(fs::file_size(segments[0].header), fs::file_size(segments_in(folder)[0].header));
+  EXPECT_EQ(fs::file_size(segments[0].records), fs::file_size(segments_in(folder)[0].records));
 }
 
 TEST_F(ARotatingLog, BeginsEachSegmentWithTheRoutesThatAreStillInForce) {
