@@ -110,17 +110,6 @@ bool measures_coarsely(const Scene& scene, NodeId node) {
          has_software_stamps(scene, scene.grandmaster) || is_behind_unaware_switches(scene, node);
 }
 
-/// True for a clock that follows the leader as closely as its stamps and its switches allow, which is short of a lock.
-bool is_at_its_best(const Scene& scene, NodeId node) {
-  const timing::ClockStatus& clock = scene.hearsay.from(node)->clock;
-  const bool follows =
-      clock.reason == Reason::bound_too_wide || (clock.reason == Reason::slewing && clock.slew_left == 0s);
-  const Duration widest =
-      is_behind_a_trunk(scene, node) ? show::latency_of(scene.show, node) / kLatencyOverWidestTrunkBound : 0ns;
-  return clock.state != LockState::locked && follows && clock.bound <= std::max(widest, kWidestBuiltInBound) &&
-         measures_coarsely(scene, node);
-}
-
 /// On a busy host a coarse estimate wanders, and the clock after it. That is a wrong time only if the way to go is most
 /// of the bound.
 Reason reason_to_tell(const Scene& scene, NodeId node) {
@@ -129,6 +118,18 @@ Reason reason_to_tell(const Scene& scene, NodeId node) {
       2 * seconds(clock.slew_left) * timing::kFastestSlew <= seconds(clock.bound) && clock.bound < 1s;
   return clock.reason == Reason::slewing && may_be_noise && measures_coarsely(scene, node) ? Reason::bound_too_wide
                                                                                            : clock.reason;
+}
+
+/// True for a clock that follows the leader as closely as its stamps and its switches allow, which is short of a lock.
+bool is_at_its_best(const Scene& scene, NodeId node) {
+  const timing::ClockStatus& clock = scene.hearsay.from(node)->clock;
+  const bool follows = clock.reason == Reason::bound_too_wide ||
+                       (clock.reason == Reason::slewing && clock.slew_left == 0s) ||
+                       (is_behind_a_trunk(scene, node) && reason_to_tell(scene, node) == Reason::bound_too_wide);
+  const Duration widest =
+      is_behind_a_trunk(scene, node) ? show::latency_of(scene.show, node) / kLatencyOverWidestTrunkBound : 0ns;
+  return clock.state != LockState::locked && follows && clock.bound <= std::max(widest, kWidestBuiltInBound) &&
+         measures_coarsely(scene, node);
 }
 
 bool is_heard_host(const Scene& scene, NodeId node) {

@@ -43,12 +43,15 @@ TEST(AClockBehindATrunk, IsWellUntilItsBoundTakesAQuarterOfTheLatency) {
   show::Show show = show::load_show("shows/club.toml").value();
   show.latency = 100ms;
   const NodeId leader = show::find_node(show, "gm-main").value();
-  const auto notes_if_well = [&](std::uint16_t steps, Duration bound) {
+  const auto notes_if_well = [&](std::uint16_t steps, Duration bound, std::chrono::seconds slew_left = 0s) {
     Survey survey{.is_on_trunks = true};
     survey.notices = {{leader, {0s, 0s}}, {show::find_node(show, "foh-desk").value(), {0s, 0s}}};
     survey.notices.front().bulletin.clock.state = timing::LockState::locked;
     survey.notices.back().bulletin.clock = {
-        .reason = timing::Reason::bound_too_wide, .bound = bound, .steps_removed = steps};
+        .reason = slew_left > 0s ? timing::Reason::slewing : timing::Reason::bound_too_wide,
+        .bound = bound,
+        .steps_removed = steps,
+        .slew_left = slew_left};
     const Hearsay hearsay(survey, show.nodes.size());
     const Scene scene{show, leader, hearsay, {}, leader};
     std::vector<Alarm> alarms;
@@ -58,6 +61,7 @@ TEST(AClockBehindATrunk, IsWellUntilItsBoundTakesAQuarterOfTheLatency) {
     return notes;
   };
   EXPECT_THAT(notes_if_well(3, 2ms), testing::ElementsAre(testing::ContainsRegex("crosses trunks.* 2.0 ms")));
+  EXPECT_EQ(notes_if_well(3, 2ms, 1s).size(), 1) << "the jitter moves its estimate by that much";
   EXPECT_TRUE(notes_if_well(3, 26ms).empty());
   EXPECT_TRUE(notes_if_well(2, 40us).empty()) << "on the leader's own machine it ought to lock";
 }
