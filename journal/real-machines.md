@@ -38,4 +38,62 @@ The first five of "before" are at an MTU of 60,000, which saves 8%. On four mach
 
 **`status`** took a clock behind a trunk for a fault, and would have blamed the show's own switches for a dead machine. A bound there is half of the quickest round trip, so a fixed limit would fail every remote site. The limit is a quarter of the latency, and a note gives the widest.
 
+## On twelve borrowed machines
+
+Virtual machines of 8 cores, whose traffic passes a user-space tunnel, at an MTU of 60,000. Their speeds differ by up to a factor of two. **The row at 100 ms is missed.** So an MTU of 1,500 and ten sites were not tried, and the overlays and the fleet stay.
+The builds lacked the cheaper table steps of the last run on one host, and those before night B the shared timer interrupts too.
+
+| Trial at 100 ms, with no edits or faults | Gaps in 12 or 15 s, of 1.7 million packets a second | |
+|---|---|---|
+| Real time, as the units have it | most routes failing | Up to 59% of a machine was stolen. The tunnel, at an ordinary priority, fell 1 to 2 s behind |
+| `--crowded` | 64,000 | |
+| The same on 4 cores; on 6 | void | The machines had not started and stopped together |
+| An idle-class loop on each of 8 cores, so that none halts; the same with real time | 39,000; 86,000 | Little was stolen, but every path stalled for 100 ms. These two may have been out of step too |
+| Night A, `--crowded` | 902 routes failing at 15 s | Given up after 80 s, and not judged. The probe, at 4 ms, and its traffic made about a third of some machines' wakes. It now sends every 20 ms |
+| Loops on 7 cores; on 6; none | 62,000; 5,800; 5,300 | On 6, nearly all were in one stall of a core, of 144 ms |
+
+Two machines that were always among the most stolen were then replaced, one of them twice. With nothing but the probe running, paths stalled for up to 43 ms in 20 s.
+
 **A second question,** after the night at 100 ms had missed and had lost evidence: with that mended, does a power cut lose anything acknowledged, and do such machines hold at 400 ms with 750 ms of `grace`?
+
+Each night had a power cut of red's hub with the leading grandmaster, and of the controller's machine; 3 s of pause for blue's hub; 6 s of partition for a second hub; and a machine with three desks destroyed and replaced by an empty one.
+
+| | Night B: 100 ms, ten minutes, loops on 6 cores | Night C: 400 ms, 750 ms of grace, four minutes, fresh machines |
+|---|---|---|
+| Crew's seed | 3416218183 | 973390539 |
+| **Owed packets played** | **99.12%**: 9,424,351 of 1,069 million missed | **99.9999%**: 403 of 465 million missed |
+| Wrong samples; gaps not reported | 0; 0 | 0; 0 |
+| Edits acknowledged | 2,887. Whether all were kept could not be judged | 1,104, and the controller's log ended with as many. No table went back. `keep` held for 50 that met a restart, and could not judge 1 |
+| Clocks' own bounds, ms: median / 99% / widest | 1.8 / 3.8 / 44 | 1.5 / 10.7 / 174 |
+| The probe, away from the faults: worst path; worst core | 1,098 ms; 283 ms | 292 ms; 129 ms |
+| Seconds in which it saw a path over 100 ms late | 99 of 490 | 13 of 146 |
+
+**Night B lost evidence.** A segment's header was renamed into place unsynced, and came back empty from each power cut, so none of those 110 nodes' earlier records could be read. Their streams' earlier gaps are thus not in B's count.
+A killed process could never have shown that. The header is now synced, and in night C the cuts took about 5 s of evidence.
+
+## Where the time went
+
+| | The limit, and how it is counted | Night B | Night C |
+|---|---|---|---|
+| Ready, ms: median / 99% / 99.99% | About 5: a packet's 1 ms, and three trunks at half the least round trip of 2 to 3 ms | 8.9 / 56 / over 100 | 8.9 / 46 / 289 |
+| Each machine's 99%, ms: half / 90% / last | | 44 / 79 / 91 | 37 / 63 / 70 |
+| Started, s: half / 90% / last | 1: reading the show takes 80 ms, for 96 nodes on 8 cores | 1.7 / lost | 1.3 / 2.4 / 3.2 |
+| Has show time, s | 1.6: a grandmaster listens for 625 ms | 3.0 / lost | 2.9 / 3.1 / 3.9 |
+| Plays, s | 1.8 | 3.1 / lost | 3.1 / 3.3 / 4.0 |
+| An edit's answer, ms: median / slowest 1% | About 15: two syncs and two round trips | 241 / 17,600 | 138 / 23,900 |
+| Computing, of 96 cores: nodes | 11, by the least costs ever measured | 16.1 | 17.6 |
+| Sending: switches; tunnel, probe and kernel | 1.5 for the trunks' frames and bytes | 5.3; not told from the loops | 5.1; 4.6 |
+| Waiting for a disk | | 0.2 | 0.2 |
+| Waiting for the host, as stolen cores | 0 | 10.7 | 15.4 |
+| Threads that waited for a core, on average | 0 | 85 | 53 |
+
+**Why the last were last.** The slowest 1% of edits are about as many as were asked of the machine that was being replaced, which took 45 to 50 s. The last to start had 80 nodes, and 2.2 cores stolen on average.
+In night B, 91% of the gaps fell within 2 s of the probe seeing a path or a core over 100 ms late, and all but 40 of the rest within 2 s of one over 50 ms. Three fifths were at the three desks of the replacement machine, which had 6 of its 8 cores stolen for seconds on end.
+Night C's 403 were at one desk, in the one such moment of its machine. Red and blue cannot help there, since both end on that machine.
+
+**What stands in the way.** These machines are mostly idle and mostly waiting: 53 threads queue for a core while 53 cores are idle. A halted virtual core wakes slowly on a crowded host, and a machine's threads wake 40,000 to 80,000 times a second.
+The probe shares that load, so it does not show that the hosts would stall so without us; idle, they did not. Fewer wakes are therefore the next thing to try: senders that send several packets in a turn at a long latency, and a sleep that grows with the latency.
+
+**Wrong guesses.** That hubs' bandwidth would be the limit: they sent at most 578 Mb/s, and a stalled hub cost only its own leg. That keeping cores awake would cure the stealing: it did for seconds, and not for a night.
+
+**Not traced.** After its pause in night C, one machine's clocks raised "Uncertain time" for over 20 s. Others did now and then, probably while they slewed by under their bound. That no longer raises it, but the change has not run on real machines.
