@@ -59,10 +59,9 @@ class MemoryPort : public Port {
 
   TrueTime flush(TrueTime now) final {
     if (std::exchange(has_sent_media_, false)) link_->media_bell().ring();
-    if (std::exchange(has_sent_control_, false)) link_->control_bell().ring();
-    if (std::exchange(has_sent_timing_, false)) link_->control_bell().ring(Bell::News::timing);
-    const TrueTime news_due = take_news(now);
-    return link_ ? std::min(news_due, watch_alarm(now)) : news_due;
+    const TrueTime ring_due = ring_control_bell(now);
+    const TrueTime due = std::min(ring_due, take_news(now));
+    return link_ ? std::min(due, watch_alarm(now)) : due;
   }
 
   TrueTime prepare_to_sleep() final {
@@ -121,8 +120,19 @@ class MemoryPort : public Port {
 
  private:
   static constexpr Duration kBetweenBells = 1ms;
+  static constexpr Duration kLongestWaitToRing = 15ms;
   static constexpr Duration kAlarmGrace = 250us;
   static constexpr Duration kLateLook = 1ms;
+
+  /// Returns when to try again, if other ports have had this turn's wake-ups.
+  TrueTime ring_control_bell(TrueTime now) {
+    if (!has_sent_control_ && !has_sent_timing_) return TrueTime::never();
+    must_ring_at_ = std::min(must_ring_at_, now + kLongestWaitToRing);
+    if (link_ && link_->control_bell().is_armed() && now < must_ring_at_ && !poller_.take_wake_up(now)) return now;
+    if (link_) link_->control_bell().ring(has_sent_control_ ? Bell::News::other : Bell::News::timing);
+    has_sent_control_ = has_sent_timing_ = false;
+    return must_ring_at_ = TrueTime::never();
+  }
 
   TrueTime take_news(TrueTime now) {
     if (!has_news_) return TrueTime::never();
@@ -187,6 +197,7 @@ class MemoryPort : public Port {
   bool has_sent_timing_ = false;
   bool has_news_ = false;
   TrueTime news_due_;
+  TrueTime must_ring_at_ = TrueTime::never();
   TrueTime alarm_due_ = TrueTime::never();
   std::uint64_t losses_ = 0;
   std::optional<Poller::Watch> control_watch_;

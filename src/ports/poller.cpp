@@ -29,6 +29,12 @@ void Poller::control(int operation, Watch& watch) {
   CORVANE_ASSERT(epoll_ctl(epoll_.number(), operation, watch.descriptor_, &event) == 0);
 }
 
+bool Poller::take_wake_up(TrueTime now) {
+  constexpr int kMostInATurn = 8;
+  if (std::exchange(turn_, now) != now) wake_ups_ = 0;
+  return wake_ups_++ < kMostInATurn;
+}
+
 // epoll_wait() itself counts only whole milliseconds.
 void Poller::wait(Duration longest) {
   longest = std::max(0ns, longest);

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/time.hpp"
+#include "evidence/true_time.hpp"
 #include "os/descriptor.hpp"
 
 namespace corvane::ports {
@@ -39,10 +40,16 @@ class Poller {
   /// turn.
   void wait(Duration longest);
 
+  /// Whether a port may wake its peer's control in the turn that began at `now`. To wake every node for a message to
+  /// all would hold up the media for milliseconds, so only a few may in each turn.
+  bool take_wake_up(TrueTime now);
+
  private:
   void control(int operation, Watch& watch);
 
   Descriptor epoll_;
+  TrueTime turn_;
+  int wake_ups_ = 0;  ///< in that turn
 };
 
 }  // namespace corvane::ports

@@ -67,6 +67,30 @@ class MemoryPorts : public testing::Test, Port::Receiver {
   wire::FrameBuffer buffer{};
 };
 
+TEST_F(MemoryPorts, WakeOnlyAFewSleepersInATurnAndNoneWaitsForLong) {
+  Plug plug(path);
+  ASSERT_TRUE(plug_in(plug));
+  Bell& bell = plug.link()->control_bell();
+  const auto turn_after_others = [&](int others) {
+    now += 1ms;
+    for (int each = 0; each < others; ++each) poller.take_wake_up(now);
+    return port->flush(now);
+  };
+  bell.arm();
+  port->send(timing_frame(), now, 0);
+  const TrueTime again = turn_after_others(8);
+  EXPECT_EQ(again, now);
+  EXPECT_FALSE(is_ringing(bell));
+  turn_after_others(7);
+  EXPECT_TRUE(is_ringing(bell));
+
+  bell.clear();
+  bell.arm();
+  port->send(timing_frame(), now, 0);
+  for (int turns = 0; turns <= 15; ++turns) turn_after_others(8);
+  EXPECT_TRUE(is_ringing(bell));
+}
+
 TEST_F(MemoryPorts, APlugIsGivenItsAddressAndBringsTheCarrierUp) {
   EXPECT_FALSE(port->has_carrier());
   Plug plug(path);
