@@ -99,6 +99,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [installed-festival](installed-festival.md) | Every quiet run of the 600 installed nodes, from a collapse at 100 ms to two bad nights of three at 30 ms. |
 | [installed-rehearsal](installed-rehearsal.md) | The installed nodes on our switch, with the rig's stand-ins. Booting 600 racks on one machine was the first bottleneck. |
 | [where-the-time-goes](where-the-time-goes.md) | The installed festival by phase, stage, thread and core, beside its limit. |
+| [installed-tail](installed-tail.md) | Who was late in the installed festival, and the priorities, places and wake-ups that were changed. Longer rests lost. |
 | [native-rehearsal](native-rehearsal.md) | Frames stay in the kernel until a fault diverts them to the rig's own fault code. It found joins that were never repeated. |
 | [packet-tags](packet-tags.md) | SipHash in a pair of CSRCs, which others step over, in every packet of a plant with keys. |
 | [feeds-from-another-clock](feeds-from-another-clock.md) | One device resamples such a feed, by a line under its packets' arrivals, and sends it on as an ordinary stream. |

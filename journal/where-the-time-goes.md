@@ -54,3 +54,33 @@ Nothing sends but by copying, so that is in the computing. Real-time threads fil
 | 103.7 to 105 s | all, by up to 125 ms | the host stopped most cores together |
 
 **So the machines are busy.** Lanes wait for a core five to ten times as long as they compute, and a core that the host slows by a quarter is full.
+
+## After
+
+With [the tail's changes](installed-tail.md) and [cheaper turns](cheap-turns.md), on a like host. Each ran once, and all **broke**.
+
+| | bad-night, 15 ms | bad-night, 10 ms | changeover, 12 ms | 26 s at 15 ms, each core taken in turn |
+|---|---|---|---|---|
+| seed | 1188431079 | 3743087073 | 339087891 | 1651618477 |
+| the host withheld, s | 1.7 | 4.0 | 97 | 4.0 |
+| broken | `play` | `play` | `play`, `election`, `status`, `ack` | `play` |
+| gaps | 1,718, at 49.85 s | 57,131: late routes, and at 17.0, 29.4 and 48.8 s | 1.4 million | 8,200, in three bursts |
+| started, s: half / 90% / last | 1.03 / 1.11 / 1.16 | 1.12 / 1.30 / 1.37 | | 0.94 / 1.04 / 1.10 |
+| read a first packet | 1.41 / 1.42 / 1.45 | 1.64 / 1.70 / 2.43 | | 1.33 / 1.35 / 1.40 |
+| locked | 1.69 / 1.89 / 3.29 | 1.87 / 2.03 / 4.31 | | 1.62 / 1.71 / 4.69 |
+| checked, s | 10 | 7 | | 3 |
+| sender late, ms: typical / 1% / 0.01% | 0.1 / 0.3 / 0.9 | 0.1 / 0.3 / 1.4 | | 0.1 / 0.3 / 27 |
+| in the switches | 0.7 / 1.5 / 2.8 | 0.6 / 1.4 / 6.7 | 0.9 / 10 / 29 | 0.7 / 1.8 / 14 |
+| until read | 1.7 / 5.1 / 6.7 | 1.3 / 3.1 / 21 | 2.0 / 13 / 53 | 1.8 / 6.1 / 33 |
+| the receiver's turn | under 0.1 / 1.2 / 2.0 | under 0.1 / 0.7 / 1.8 | 0.1 / 1.5 / 9.2 | under 0.1 / 1.2 / 3.8 |
+| **needed:** p50 / p99.99 / max | 3.2 / 9.3 / 19.9 | 2.8 / 12.7 / 25.9 | 3.2 / 22 / 76 | 4.3 / 16.5 / 22.8 |
+| switches: computing / runnable | 3.7 / 0.2 | 4.3 / 0.5 | 5.8 / 1.2 | 3.5 / 0.2 |
+| first lanes | 9.7 / 46 | 11.5 / 66 | 14.0 / 98 | 9.9 / 49 |
+| standbys | 0.1 / 0.1 | 0.1 / 0.3 | 1.1 / 6.7 | 0.2 / 0.2 |
+| control | 1.6 / 8.4 | 1.5 / 11 | 2.4 / 82 | 1.6 / 11 |
+| logs, evidence and disks; and on disk | 0.6 / 17 / 0 | 0.6 / 23 / 0.2 | 1.5 / 204 / 53 | 0.6 / 15 / 0 |
+| hosts' cores, % full | 47 to 64 | 54 to 74 | 75 to 92 | 50 to 67 |
+| cores; GiB | 17.4; 3.8 | 19.7; 4.2 | 25.6; 7.1 | 18.4; 3.8 |
+
+The last column's night has red alone and 2 ms late for 16 s. A typical packet takes 2.6 to 2.9 times its limit, and the plant about three times the cores of one that does nothing.
+**It is now the tail:** on a calm host the cores are little over half full, and the gaps are in moments when many cores are slow together. [What stands in the way](installed-tail.md#what-stands-in-the-way) has those.

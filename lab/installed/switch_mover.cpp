@@ -16,6 +16,9 @@ constexpr Duration kStay = 40ms;
 /// A switch that has been still for this long is frozen, and no core would help it.
 constexpr Duration kFrozen = kStay / 2;
 
+/// Of cores. The first may prove to be frozen, or only busy, just as another stalls. The spare has no room for more.
+constexpr std::size_t kMostAway = 2;
+
 }  // namespace
 
 SwitchMover::SwitchMover(const NativePlant& plant) : plant_(plant) {
@@ -30,13 +33,16 @@ void SwitchMover::run(const std::stop_token& stop) {
   os::set_priority(os::Priority::usher);
   for (TrueTime looked = native::machine_now(); !stop.stop_requested(); std::this_thread::sleep_for(kBetweenLooks)) {
     const TrueTime now = native::machine_now();
+    std::erase_if(away_until_, [&](const auto& away) {
+      if (now >= away.second) move(away.first, away.first);
+      return now >= away.second;
+    });
     // After a pause of the whole machine, every switch is late and none is stalled.
     if (now - std::exchange(looked, now) > kPatience) continue;
     const std::optional<os::Core> home = find_stalled_core(now);
-    if (!home) continue;
+    if (!home || away_until_.size() >= kMostAway) continue;
     move(*home, *plant_.parts().cores.spare);
-    std::this_thread::sleep_for(kStay);
-    move(*home, *home);
+    away_until_[*home] = now + kStay;
   }
 }
 
@@ -44,7 +50,7 @@ std::optional<os::Core> SwitchMover::find_stalled_core(TrueTime now) const {
   for (const auto& [core, node] : switches_) {
     const ProbeChannel::Header& header = plant_.channel(node).header();
     const Duration still = now - header.switch_turned.load(std::memory_order_relaxed);
-    if (header.process != 0 && still > kPatience && still < kFrozen) return core;
+    if (header.process != 0 && still > kPatience && still < kFrozen && !away_until_.contains(core)) return core;
   }
   return std::nullopt;
 }

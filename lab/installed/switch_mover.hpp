@@ -1,5 +1,5 @@
 // Moves a switch's process off a core that has been taken away. A host has a second lane for that, and a switch has
-// none. While one network carries the show alone, all its packets would wait. See journal/where-the-time-goes.md.
+// none. While one network carries the show alone, all its packets would wait. See journal/installed-tail.md.
 #pragma once
 
 #include <thread>
@@ -20,6 +20,7 @@ class SwitchMover {
 
   const NativePlant& plant_;
   std::multimap<os::Core, NodeId> switches_;
+  std::map<os::Core, TrueTime> away_until_;  ///< the cores whose switches are on the spare
   std::jthread thread_;
 };
 
