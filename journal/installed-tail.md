@@ -28,7 +28,7 @@ It takes about 0.2 of a core in the launcher. What it adds to a context switch a
 | While one network carries the show, a switch's core is a single point of delay | The launcher moves a switch that has been still for 2.5 ms to its own core, for 40 ms | with each core taken for 25 ms, seven of nine switches were at most 6 ms late, and two were 18 and 25. Pinned, all must wait 25 |
 | A message to all costs each switch's process 150 system calls in one turn, and its media waits | Eight wake-ups in a turn, and none later than 15 ms | **Four starts of four held at 10 ms, against one of four,** alternately on the quiet host. p99.99 was 5.7 to 6.0 ms, against 6.0 to 12.8 |
 
-The mover first slept through each stay, and so could miss a second stall. An independent test saw that twice in 50 stalls, and it probably caused the 25 ms above. It now keeps looking, which has not been run at full size.
+The mover first slept through each stay, and so could miss a second stall. An independent test saw that twice in 50 stalls, and it may have caused the 25 ms above. It now keeps looking, which has not been run at full size.
 It cannot help a switch whose core the hypervisor stops in mid-turn. It is the laboratory's: a deployed switch is not pinned, so the kernel moves it.
 
 ## What lost
@@ -49,9 +49,9 @@ It cannot help a switch whose core the hypervisor stops in mid-turn. It is the l
 - **The host's spell.** The only gaps at 15 ms, and the longest at 10 ms, came about 120 s apart in two runs that followed one another. Several cores were busy for 16 to 42 ms together, with no long slice and no stolen time.
   That fits [the spell of dear timers](rig-stalls.md#the-pause-is-a-spell-of-dear-timers), which was not probed here. Both fell while red carried the show alone and 2 ms late, as did the bad night that broke at 30 ms. Packets needed 20 and 26 ms.
   Next, try a switch that stays awake once its sleeps overrun, and give red's core switch a core to itself: it shares one whenever the scenario kills it.
-- **The first seconds.** From 1.4 s some host's core is 99% full for over a second, so a starved control thread can start its routes late. One start of six at 10 ms did, and the last lock came after 3.3 to 4.7 s.
+- **The first seconds.** From 1.4 s some host's core is 99% full for over a second, so a starved control thread can start its routes late. One start of five at 10 ms did, and the last lock came after 3.3 to 4.7 s.
 - **p99.99.** With no fault it is 5.7 to 6.0 ms at 10 ms, start included. A delayed network adds 2 ms to that, so 5.5 needs rests of 1 ms and switches that take 0.5 ms at p99, where they take 1.4.
-- **A core that is taken away** still cost gaps three times in about 210, while red was alone and late. In one a switch was 25 ms late, and in two one was 8 ms late.
+- **A core that is taken away** still cost gaps three times in about 250, while red was alone and late. In two a red switch was 8 ms late. The third is not traced.
 
 ## Two wrong answers
 
