@@ -100,12 +100,12 @@ class Machine:
 class Hall(Machine):
     """The namespace that holds the near end of every machine's cables, each named MACHINE-LEG."""
 
-    def __init__(self, folder, cleanup, pace, own_mounts, as_root):
+    def __init__(self, folder, cleanup, pace, own_mounts):
         self.folder, self.cleanup, self.pace, self.programs = folder, cleanup, pace, 0
         self.bridged = False
         mounts = ("--mount",) if own_mounts else ()
-        self.spaces = (*["--user"] * (not as_root), "--net", *mounts)
-        super().__init__(self, "hall", (*(("unshare", "--net") if as_root else UNSHARE), *mounts))
+        self.spaces = ("--user", "--net", *mounts)
+        super().__init__(self, "hall", (*UNSHARE, *mounts))
 
     def add_bridges(self):
         """They snoop and query, so a stream reaches only the machines whose joins have really worked."""
@@ -132,10 +132,9 @@ class Hall(Machine):
 
 
 @contextlib.contextmanager
-def open_hall(folder, pace=CONTENT, own_mounts=False, as_root=False):
-    """With `as_root`, which is for benchmarks, programs keep root's right to a real-time priority."""
+def open_hall(folder, pace=CONTENT, own_mounts=False):
     probe = subprocess.run([*UNSHARE, "ip", "link", "add", "type", "veth"], capture_output=True, text=True)
     if probe.returncode != 0:
         pytest.skip(f"this machine gives no network namespaces: {probe.stderr.strip()}")
     with contextlib.ExitStack() as cleanup:
-        yield Hall(folder, cleanup, pace, own_mounts, as_root)
+        yield Hall(folder, cleanup, pace, own_mounts)
