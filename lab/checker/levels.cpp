@@ -74,8 +74,14 @@ TrueTime when_stepped(const CheckContext& context, NodeId cables, const Request&
 /// A receiver may have taken another try: from when it had fewer outputs, or a restore's from another store.
 bool is_in_every_try(const CheckContext& context, const Request& request, NodeId place, std::int64_t output,
                      Setting setting) {
+  const auto may_have_taken = [&](const Request& it) {
+    const NodeId cables = cables_of(context, place, request.closed);
+    return it.accepted <= request.accepted ||
+           (!it.was_refused() &&
+            when_stepped(context, cables, it, control::TableCause::took, it.accepted) <= request.closed);
+  };
   return std::ranges::all_of(context.requests.all(), [&](const Request& it) {
-    return it.head.request != request.head.request || it.accepted > request.closed || !it.settings.contains(place) ||
+    return it.head.request != request.head.request || !it.settings.contains(place) || !may_have_taken(it) ||
            settings_in(it, place).contains({output, setting});
   });
 }

@@ -129,9 +129,10 @@ void PatchJudge::hear_sound(TrueTime at, const evidence::Played& played) {
   const bool began_blank =
       !std::exchange(has_sounded_, true) && !can_stall(context_.report.manifest) && contains(blank_, fired.ns);
   sounded_[played.output] += Span{played.stamp.n, played.stamp.n + played.samples};
-  // What a box had handed over before it started again as another node plays out.
+  // What a box had handed over before it started again as another node plays out. At a power-up there is none.
   const Duration held = media::time_of(played.fire) - media::time_of(played.stamp);
-  const Spans unfounded = mapped(blank_, [&](Span it) { return between(start_of(it) + held, end_of(it)); });
+  const Spans unfounded = mapped(
+      blank_, [&](Span it) { return start_of(it) > has_table_ ? between(start_of(it) + held, end_of(it)) : it; });
   if ((began_blank || Duration(count(unfounded & sounded)) > kGapReport) && !std::exchange(has_sounded_blank_, true))
     context_.report[Promise::keep].add({at, context_.name(rack_.node), "played with no table"});
 }

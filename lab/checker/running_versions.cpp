@@ -180,7 +180,8 @@ bool crew_insisted(const CheckContext& context, TrueTime at) {
       return it.head.request == each.second.request && it.accepted >= at &&
              (it.head.deed == evidence::Deed::keep || it.head.deed == evidence::Deed::reset);
     };
-    return each.first - each.second.took <= at && std::ranges::any_of(context.requests.all(), is_its);
+    return each.first - each.second.took <= at && at <= each.first &&
+           std::ranges::any_of(context.requests.all(), is_its);
   });
 }
 

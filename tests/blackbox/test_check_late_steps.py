@@ -106,6 +106,16 @@ def test_a_store_may_found_its_file_beside_the_plants_show_only_while_the_crew_w
     assert ("made its file the show" not in forged.check().stdout) == is_excused
 
 
+def test_a_late_copy_of_a_reset_excuses_no_founding_after_the_crew_had_its_answer(tmp_path):
+    forged = night(tmp_path, crew(5, "reset-show", ', file = "same.toml"'), same=SHOW)
+    leads = forged.find("control", "leads")[-1][2:]
+    forged.add("control", 9 * SECOND, "leads", 77, *forged.find("control", "leads")[0][3:])
+    forged.add("control", 9 * SECOND + 1, "leads", *leads)
+    for record in forged.find("control", "request")[0][1:], ["reply", id_at(forged, 5), 0, "pending", "-", "-"]:
+        forged.add("control", 11 * SECOND, *record)
+    assert_caught(forged, "made its file the show")
+
+
 @pytest.mark.parametrize("asked_at, is_owed", [(7 * SECOND, False), (8 * SECOND + 1, True)], ids=["an earlier try", "its last try"])
 def test_a_restore_owes_only_the_labels_of_its_last_try(tmp_path, asked_at, is_owed):
     forged = night(tmp_path, crew(3, "label"), crew(4, "back-up"), crew(5, "label"), crew(8, "restore"))
@@ -136,6 +146,7 @@ def test_a_reset_need_not_wait_for_a_rack_only_if_that_is_named_as_off_by(tmp_pa
     show = SHOW.replace("outputs = 2", "outputs = 2, keeper = false")
     reset = crew(7, "reset-show", ', file = "other.toml"' + ("" if later else ", switched_off = true"))
     forged = night(tmp_path, off(3, 7, "amp"), reset, *later, show=show, other=show.replace('stream = "mix", to', 'stream = "dj", to'))
+    forged.check().assert_holds("ack")
     for asked in forged.find("control", "asked"):
         asked[4] = 0
     assert_caught(forged, "dj had not begun on output 1")
@@ -151,11 +162,15 @@ def test_a_rack_that_an_outcome_does_not_list_may_have_taken_the_first_try_to_be
     assert ("amp output 1: was at -20 dB" not in forged.check().stdout) == may_have_taken_it
 
 
-@pytest.mark.parametrize("tried_at, is_owed", [(8 * SECOND + 1, False), (9 * SECOND, True)], ids=["before its answer", "after it"])
-def test_a_mute_is_not_owed_on_an_output_that_a_later_try_left_out_if_that_came(tmp_path, tried_at, is_owed):
+@pytest.mark.parametrize("when, reply, is_owed", [
+    ("before the rack took it", [7, "pending"], False), ("before the rack took it", [0, "refused"], True),
+    ("after the rack took it", [7, "pending"], True), ("after its answer", [7, "pending"], True)])
+def test_a_mute_is_not_owed_on_an_output_that_a_later_try_left_out_if_that_came(tmp_path, when, reply, is_owed):
     forged = night(tmp_path, mute(8, "true").replace("channels = 1", "channels = 2"))
     forged.remove("amp", [level for level in forged.find("amp", "level", 8) if level[2] == 1])
+    [took] = [step[0] for step in forged.find("amp", "table-step", 8) if step[2] == "took"]
+    tried_at = {"before the rack took it": 8 * SECOND + 1, "after the rack took it": took + 1, "after its answer": 9 * SECOND}[when]
     request, adjust = (forged.find("control", word)[0][1:] for word in ("request", "adjust"))
-    for record in request, [*adjust[:3], 1, *adjust[4:]], ["reply", request[1], 7, "pending", "-", "-"]:
+    for record in request, [*adjust[:3], 1, *adjust[4:]], ["reply", request[1], *reply, "-", "-"]:
         forged.add("control", tried_at, *record)
     assert ("had not been muted" in forged.check().stdout) == is_owed
