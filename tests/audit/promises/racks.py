@@ -53,7 +53,7 @@ class Racks(Venue):
         self.keys, self.program, self.lives, self.requests = seed % 2, CORVANE, collections.defaultdict(list), []
         self.ticket, self.ids, self.broken, self.pool = "none", itertools.count(), [], concurrent.futures.ThreadPoolExecutor(9)
         self.seed, self.clients, self.unjudged, self.outcomes = seed, [], [], {"acknowledged"}
-        self.etcd, self.options = None, []
+        self.etcd, self.options, self.ticketed = None, [], LOADED[:1]
         sh("mount -t tmpfs none /run; ip link set lo up")
         for leg in LEGS:
             sh(f"ip link add name {leg} up type bridge mcast_snooping 0")
@@ -187,7 +187,7 @@ class Racks(Venue):
         for channel in itertools.cycle(range(1, CHANNELS + 1)):
             if self.over:
                 return
-            self.requests.append(request := self.request(amp, output, "mics", channel, output == LOADED[0] and self.program == CORVANE))
+            self.requests.append(request := self.request(amp, output, "mics", channel, output in self.ticketed and self.program == CORVANE))
             self.finish(request, lambda: not self.over or now() < self.over + 20)
             time.sleep(random.choice([0, 0.1, 0.7]))
 

@@ -15,7 +15,7 @@ import time
 from outside.etcd import Etcd
 from outside.plant import CORVANE
 
-from . import restores, retries, starts, upgrades
+from . import mutes, restores, retries, starts, upgrades
 from .night import EARLIER
 from .racks import AMPS, BOXES, CONTROLLERS, GRANDMASTERS, Racks, show_text, soon
 from .venue import enter, now
@@ -316,7 +316,8 @@ def upgrade(racks):
 
 
 TRIALS = {each.__name__: each for each in (edited_file, stores_in_turn, late_copies, two_stores, keepers_off, fork, spare, blank_start,
-                                           half_a_request, reset, upgrade, *restores.TRIALS, *retries.TRIALS, *starts.TRIALS, *upgrades.TRIALS)}
+                                           half_a_request, reset, upgrade, *mutes.TRIALS, *restores.TRIALS, *retries.TRIALS, *starts.TRIALS,
+                                           *upgrades.TRIALS)}
 
 
 def inside(seed, name, folder):
