@@ -8,6 +8,7 @@
 #include <span>
 #include <utility>
 
+#include "assembly/layout.hpp"
 #include "assembly/timing_settings.hpp"
 #include "base/random.hpp"
 #include "control/stored.hpp"
@@ -220,7 +221,8 @@ control::CompiledShow compile_with(show::Show given, Blob document) {
           },
           show->latency_change,
           show->marks(),
-          [show](NodeId node) { return switch_settings(*show, node); }};
+          [show](NodeId node) { return switch_settings(*show, node); },
+          [show] { return layout_of(*show); }};
 }
 
 /// The show's `latency_change` marks a change of any latency, so that senders tell of it. See
