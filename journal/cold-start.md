@@ -60,7 +60,7 @@ In two traces the store's first commit took 1.3 and 1.5 s, until the devices had
 
 ## Edits
 
-These come from [the set-aside work](../experiments/rates-discovery-and-speed/throughput.md), and the shares of the main thread were measured there, in the rig.
+[Later work](edit-rate.md) traced each edit. These come from [the set-aside work](../experiments/rates-discovery-and-speed/throughput.md), and the shares of the main thread were measured there, in the rig.
 
 | Change | Before | After |
 |---|---|---|

@@ -6,6 +6,46 @@ With 50 clients on the installed Stenholt at 15 ms, the goal is 1,500 edits a se
 The guess was that wide receivers set the rate. [A trace](../experiments/edit-trace/README.md) of each request through every process showed otherwise: they get 2 to 4% of the edits, and theirs were no slower than the rest.
 They had most gaps because they have most routes.
 
+## The result
+
+**The goal is missed on Stenholt.** One traced run of each, on a quiet 32-core host, with 50 clients. No answer was wrong. The build was from before [the last work on the tail](installed-tail.md).
+
+| | Paced: p50, p99 in ms | Flat out, a second | Packets of gaps, in each |
+|---|---|---|---|
+| The patch bay, 79 nodes, 15 ms | 15, 29 | 1,247 | 0, 0 |
+| The same, with every edit on its 448-output desk | 16, 29 | 837 | 0, 0 |
+| Stenholt, 30 ms | 70, 836 | 569 | 53,567 and 92,025 |
+| Stenholt, 20 ms | 101, 22,445, at only 54 a second | 300 | 477,956 and 114,745 |
+| Stenholt, 15 ms | a request got no answer, which ended the run | | |
+
+## Where the time goes, and the limit
+
+Medians in ms, from those runs. The limits are estimates.
+
+| Stage | Limit | Counted as | Patch bay, paced | Flat out | Stenholt at 30 ms, flat out |
+|---|---|---|---|---|---|
+| client and HTTP | 0.2 | one round trip on loopback, with JSON | 0.8 | 6.2 | 7.7 |
+| the controller's turn, and planning | 0.1 | one step of one table | 0.2 | 0.8 | 0.6 |
+| the store, twice | 1.2 | two syncs of 0.6, this host's median | 2.3 | 13.7 | 18.5 |
+| the cables, both ways | 0.4 | a wake at each hop | 1.9 | 2.7 | 7.8 |
+| the table's step | 0.1 | as planning | 0.1 | 0.1 | 0.1 |
+| joining the stream | 1.4 | a round trip to the switch, and the next 1 ms packet | 2.1 | 2.2 | 6.7 |
+| the switch takes hold | 1.0 | one packet | 2.0 | 2.1 | 6.9 |
+| the proof on both legs | 2.0 | two packets | 3.1 | 3.1 | 8.7 |
+| the receiver's disk | 0.6 | one sync | 0.8 | 2.1 | 2.9 |
+| all | 7 | | 14 | 39 | 74 |
+
+Each client waits for its answer, so 50 can make at most about 7,000 a second. The aim of 10,000 needs more clients.
+
+| What stands in the way | Evidence |
+|---|---|
+| On Stenholt, the host. Each stage that waits for a device's or a switch's turn takes three times as long | The lanes take 11 cores and the switches 8, and about 90 threads are waiting for one at any time. The control threads take 2.0 cores at 200 edits a second, and 2.8 at 569 |
+| Threads of ordinary priority starve there: the API's, the store's, the disks' and the client | At 20 ms, the slowest edits spent 9 s before the API read them, and 10 s before it answered |
+| On the patch bay, the store. An edit waits for the commit in progress and then its own, twice | The store's threads wait for a core twice as long as they run |
+| On one wide receiver, the controller's thread, at 1 ms an edit | It is 80% busy, and planning takes 0.5 ms against 0.1. So at the controller an edit still costs more on a wide table |
+
+We did not find out how many of Stenholt's gaps it would have had with no edits.
+
 ## Causes, and what each change gained
 
 `bench/patch-bay.toml`, 79 devices at 15 ms, at 200 edits a second. Medians in ms, from one run each on a machine with other work.
