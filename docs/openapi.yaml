@@ -337,44 +337,6 @@ paths:
             application/json:
               schema: { type: object, required: [entries], properties: { entries: { type: array } } }
         default: { $ref: "#/components/responses/Error" }
-  /api/v1/report:
-    get:
-      summary: Every break in the sound with its cause, oldest first, and each route's histogram of margin
-      x-needs: viewer
-      parameters:
-        - { name: from, in: query, description: "A time of day, such as 21:30 or 2027-07-11T21:30", schema: { type: string } }
-        - { name: to, in: query, schema: { type: string } }
-        - { name: last, in: query, description: At most so many entries, schema: { type: integer, maximum: 1000000 } }
-        - { name: outputs, in: query, description: At most so many of each entry, schema: { type: integer, maximum: 1000000 } }
-        - { name: margins, in: query, description: A pattern of receivers. Empty for none, schema: { type: string, default: "*" } }
-      responses:
-        "200":
-          description: docs/manual/report.md gives the fields
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [show, from, to, earlier_entries, entries, untold, margins]
-                properties:
-                  show: { type: string }
-                  from: { type: [string, "null"] }
-                  to: { type: [string, "null"] }
-                  earlier_entries: { type: integer }
-                  entries: { type: array }
-                  untold: { type: array }
-                  margins: { type: array }
-        default: { $ref: "#/components/responses/Error" }
-  /api/v1/report.html:
-    get:
-      summary: The same as one page
-      x-needs: viewer
-      parameters:
-        - { name: from, in: query, schema: { type: string } }
-        - { name: to, in: query, schema: { type: string } }
-        - { name: margins, in: query, schema: { type: string, default: "*" } }
-      responses:
-        "200": { description: OK, content: { "text/html; charset=utf-8": {} } }
-        default: { $ref: "#/components/responses/Error" }
   /api/v1/keys:
     get:
       summary: How far a change of keys has come. No key is ever served or accepted here

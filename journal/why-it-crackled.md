@@ -1,7 +1,7 @@
 # Why it crackled
 
 **The problem.** The show log had each gap as its receiver saw it: `lost`. A sender's xrun read as loss on both networks, a rack's restart was not there at all,
-and the only report needed a shell on every box. [The design](../docs/design/report.md) is what came of it.
+and the only report needed a shell on every box. What came of it is [set aside](../experiments/report-of-breaks/), with its design and manual, because it still names wrong causes.
 
 ## Who can say where a packet was lost
 
@@ -52,3 +52,5 @@ and a later one still has wrong causes: 772003002, 772003030, 772003037, 7720030
 The checker was not eased for them, so such nights fail on the promise `gaps`.
 
 Not measured: the cost at 600 devices, and nights with feeds.
+
+A wrong cause is a wrong answer, so the commit, `4dee23fa`, was reverted. Each rule that these nights break must be mended, or say `unknown`, before it returns.

@@ -24,7 +24,6 @@ import { Outputs } from "./views/outputs";
 import { Overview } from "./views/overview";
 import { Patch } from "./views/patch/patch";
 import { Rehearsal } from "./views/rehearsal";
-import { Report } from "./views/report";
 import { ShowFile } from "./views/show_file";
 import { timeOfDay } from "./words";
 
@@ -40,7 +39,6 @@ const views = new Map<string, View>(
     map: SiteMap,
     outputs: Outputs,
     rehearsal: Rehearsal,
-    report: Report,
   }),
 );
 

@@ -153,9 +153,7 @@ physics::ChassisSpec measured_spec(const show::Show& show, const Briefing& brief
   spec.build = os::build_name();
   if (spec.stamps == physics::Stamps::kernel) spec.kernel_lateness = measure_kernel_lateness();
   // Disks outlive a run, so a controller must not draw the sessions, tickets and versions of an earlier one again.
-  // Nor must a node draw the ids of lives that the store has from then.
-  if (std::ranges::count(show.nodes, show::Role::controller, &show::Node::role) > 0)
-    spec.salt = Random(std::random_device()()).next();
+  if (show.nodes[briefing.node].role == show::Role::controller) spec.salt = Random(std::random_device()()).next();
   return spec;
 }
 

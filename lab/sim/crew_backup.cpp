@@ -3,7 +3,6 @@
 #include "patch_files/file_steps.hpp"
 #include "patch_files/restore.hpp"
 #include "patch_files/saved_show.hpp"
-#include "report/account.hpp"
 #include "show/document.hpp"
 
 namespace corvane::worlds::sim {
@@ -16,7 +15,6 @@ std::shared_ptr<const Backup> back_up(const control::ControllerApi& desk) {
   if (std::ranges::any_of(devices, &control::ListedDevice::may_have_more)) return nullptr;
   const show::Show running = show::from_document(desk.show()->document).value();
   auto backup = std::make_shared<Backup>(backup_of(running, snapshot_of(devices, desk.scenes())));
-  backup->breaks = desk.breaks().read();
   if (desk.show_backing() != control::ControllerApi::Backing::confirmed) backup->unheard = {"A keeper of the show"};
   return backup;
 }
@@ -32,8 +30,7 @@ control::Reply restore(control::ControllerApi& desk, control::Request request, c
                   .edit = std::move(plan.edit),
                   .base = desk.show()->version,
                   .changed_streams = std::move(plan.changed_streams),
-                  .mistake = planned ? "" : planned.error().message,
-                  .breaks = report::lacking(*backup.breaks, desk.breaks().read())};
+                  .mistake = planned ? "" : planned.error().message};
   return go_on(desk, steps).reply;
 }
 

@@ -79,10 +79,6 @@ TrueTime play(const show::Show& show, const physics::Sources& sources, const sho
     progress_due = WallClock::now() + kProgressInterval;
   }
   if (unanswered) *unanswered = intercom.unanswered();
-  for (const NodeId controller : options.at_the_end ? plant.controllers() : std::vector<NodeId>{}) {
-    if (const control::ControllerApi* desk = plant.desk(controller); desk && desk->leadership().leading)
-      options.at_the_end(*desk, plant.now());
-  }
   conductor->finish(plant.now());
   plant.finish();
   return plant.now();

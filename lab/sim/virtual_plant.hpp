@@ -37,12 +37,6 @@ class VirtualPlant final : public Plant {
   /// Between windows: lets `visit` use a controller's desk, and gives it a turn. False if it is off or frozen.
   bool at_desk(NodeId controller, const std::function<void(control::ControllerApi&)>& visit);
 
-  /// Only to look at, as of its last turn. Null if it is off or frozen.
-  const control::ControllerApi* desk(NodeId controller) const {
-    const NodeSlot& berth = *berths_[controller];
-    return berth.chassis && !berth.frozen ? &*berth.door : nullptr;
-  }
-
   /// The name of the box on a node's cables. Empty while none has power there.
   std::string box_on(NodeId node) const { return berths_[node]->chassis ? berths_[node]->box : ""; }
 

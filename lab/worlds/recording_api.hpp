@@ -55,8 +55,6 @@ class RecordingApi final : public control::ControllerApi {
   }
   bool has_saved_memo(const std::string& name) const override { return desk_.has_saved_memo(name); }
   std::map<std::string, std::string> memos() const override { return desk_.memos(); }
-  control::BreakSnapshot breaks() const override { return desk_.breaks(); }
-  void add_breaks(control::BreakArchive lacking) override { desk_.add_breaks(std::move(lacking)); }
   control::Leadership leadership() const override { return desk_.leadership(); }
   std::vector<control::Trouble> troubles() const override { return desk_.troubles(); }
   control::KeyProgress keys() const override { return desk_.keys(); }

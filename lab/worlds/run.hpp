@@ -51,9 +51,6 @@ struct RunOptions {
   /// In the sim: at these times, if any request still waits, the crew compares the boxes with the show. See BoxRound.
   std::vector<Duration> box_rounds{};
 
-  /// In the sim: given the leading controller's desk as the run ends, if there is one.
-  std::function<void(const control::ControllerApi&, TrueTime)> at_the_end{};
-
   /// Reads what the controller's store has from an earlier run, for the evidence.
   std::function<Contents()> kept_store = [] { return Contents{}; };
   bool has_leased_store = false;

@@ -1,7 +1,7 @@
 #include "api/file_change.hpp"
 
+#include "api/base64.hpp"
 #include "api/views.hpp"
-#include "base/base64.hpp"
 #include "control/limits.hpp"
 #include "patch_files/file_steps.hpp"
 
@@ -28,7 +28,6 @@ struct Lists {
   bool is_show_confirmed = false;
   patch_files::HeardBoxes heard;
   std::string store_trouble;
-  control::BreakSnapshot breaks;
 };
 
 std::map<std::string, std::string> armed_scenes(const std::vector<control::ListedDevice>& devices) {
@@ -54,8 +53,7 @@ void with_plant(Service& service, const Call& call, bool needs_scenes, Routes ro
                                                desk.show_time(),
                                                has_confirmed_show(desk),
                                                patch_files::boxes_heard_by(desk),
-                                               why_none_can_confirm(desk),
-                                               desk.breaks()});
+                                               why_none_can_confirm(desk)});
     if (lists->store_trouble.empty() && !desk.forks().empty())
       lists->store_trouble = "the show has forked; run `corvane show keep`, or ask for an unconfirmed file";
     if (needs_scenes || !armed_scenes(lists->devices).empty()) lists->scenes = desk.scene_snapshot();
@@ -68,7 +66,6 @@ void with_plant(Service& service, const Call& call, bool needs_scenes, Routes ro
                       std::move(lists->announced), lists->time, lists->is_show_confirmed};
       plant.heard = std::move(lists->heard);
       plant.store_trouble = lists->store_trouble;
-      plant.breaks = std::move(lists->breaks);
       plant.armed_scenes = armed_scenes(lists->devices);
       for (const control::ListedDevice& device : lists->devices) {
         if (device.may_have_more || (!device.reconciled && !device.outputs.empty()))
@@ -141,8 +138,7 @@ FileSteps steps_of(Planned planned) {
           .unnamed_delays = std::move(plan.unnamed_delays),
           .mistake = planned.plan ? "" : planned.plan.error().message,
           .why_not_to_apply = shown && !shown->starts_with(digest_of(plan.changes)) ? kStale : "",
-          .why_not_to_begin = shown && *shown != digest_of(plan) ? kStale : "",
-          .breaks = std::move(plan.breaks)};
+          .why_not_to_begin = shown && *shown != digest_of(plan) ? kStale : ""};
 }
 
 /// One call, which goes through a file's steps for as long as its client waits.

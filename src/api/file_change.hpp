@@ -40,7 +40,6 @@ struct LivePlant {
   std::map<std::string, std::string> armed_scenes;  ///< each with the id of a request that has armed it
   TimeZone time_zone{};
   std::string store_trouble{};  ///< see why_none_can_confirm()
-  control::BreakSnapshot breaks{};
 };
 
 /// Answers with what `write` makes of the plant, on another thread. It may throw BadRequest.
@@ -55,7 +54,6 @@ struct FilePlan {
   std::vector<show::Difference> changes_of_mutes{};  ///< which are not among `changes`
   patch_files::ChangedStreams changed_streams{};     ///< this and the next are as in patch_files::FileSteps
   patch_files::UnnamedDelays unnamed_delays{};
-  std::optional<control::BreakArchive> breaks{};
 };
 
 /// A file that has been read, and not yet compared with the plant.

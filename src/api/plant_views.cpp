@@ -1,6 +1,6 @@
 #include "api/plant_views.hpp"
 
-#include "base/base64.hpp"
+#include "api/base64.hpp"
 
 #include "assembly/status_json.hpp"
 #include "show/words.hpp"

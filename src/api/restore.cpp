@@ -7,7 +7,6 @@
 #include "api/time_of_day.hpp"
 #include "control/codec.hpp"
 #include "patch_files/saved_show.hpp"
-#include "report/account.hpp"
 
 namespace corvane::api {
 namespace {
@@ -19,7 +18,6 @@ http::Response backup_file(const LivePlant& plant) {
   Backup backup = backup_of(plant.show, plant.tables);
   backup.made = plant.time ? plant.time_zone.format(*plant.time).substr(0, kToTheSecond) : "an unknown time";
   backup.unheard = plant.unheard;
-  backup.breaks = plant.breaks.read();
   if (!plant.is_show_confirmed && backup.unheard.empty()) backup.unheard = {"A keeper of the show"};
   Result<std::string> file = write_and_read_back(backup, plant.show);
   if (!file) return error_response(422, file.error().message);
@@ -47,7 +45,6 @@ Result<FilePlan> plan_restore(const Backup& backup, const LivePlant& plant, bool
                   {fmt::format("It was made at {:.40}.", backup.made)},
                   std::move(of_mutes),
                   std::move(restore.changed_streams)};
-    if (backup.breaks) plan.breaks = report::lacking(*backup.breaks, plant.breaks.read());
     if (!plan.changed_streams.empty())
       plan.notes.emplace_back("The outputs of a stream that gets another file, input or sender are muted meanwhile.");
     std::ranges::move(of_tables, std::back_inserter(plan.changes));

@@ -94,7 +94,6 @@ Service::Service(const show::Show& file, NodeId node, std::unique_ptr<http::Serv
   serve_active_scene(*this);
   serve_metrics(*this);
   serve_show_log(*this, std::move(log));
-  serve_report(*this);
   serve_rehearsal(*this);
   serve_transport(*this);
   serve_orders(*this);

@@ -189,7 +189,6 @@ void serve_shelf(Service& service);
 void serve_active_scene(Service& service);
 void serve_metrics(Service& service);
 void serve_show_log(Service& service, ShowLog log);
-void serve_report(Service& service);
 void serve_rehearsal(Service& service);
 void serve_orders(Service& service);
 

@@ -8,7 +8,6 @@
 #include <span>
 #include <utility>
 
-#include "assembly/layout.hpp"
 #include "assembly/timing_settings.hpp"
 #include "base/random.hpp"
 #include "control/stored.hpp"
@@ -221,8 +220,7 @@ control::CompiledShow compile_with(show::Show given, Blob document) {
           },
           show->latency_change,
           show->marks(),
-          [show](NodeId node) { return switch_settings(*show, node); },
-          [show] { return layout_of(*show); }};
+          [show](NodeId node) { return switch_settings(*show, node); }};
 }
 
 /// The show's `latency_change` marks a change of any latency, so that senders tell of it. See

@@ -108,9 +108,6 @@ corvane show diff tonight.toml
 corvane show apply tonight.toml                   add, rename and change things while the show plays
 corvane show apply tonight.toml --remove-routes   also where routes or scenes use what the file has lost
 corvane log --last 10
-corvane report                               why did it crackle?
-corvane report --from 19:00 --to 23:00 --html friday.html
-corvane report --margins 'wedge-*'           would a lower latency have done?
 corvane box list
 corvane box inventory
 corvane box adopt guest-desk --kind console --switch foh

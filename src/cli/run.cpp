@@ -27,7 +27,6 @@
 #include "cli/output.hpp"
 #include "cli/patch_files.hpp"
 #include "cli/plan.hpp"
-#include "cli/report.hpp"
 #include "cli/route.hpp"
 #include "cli/scene.hpp"
 #include "cli/show.hpp"
@@ -66,7 +65,6 @@ const std::vector<Command> kCommands = {
     {"backup", "Write the show, the patch, outputs, labels and scenes to one file", declare_backup},
     {"restore", "Go back to a backup, while the show plays", declare_restore},
     {"log", "Show who changed what", declare_log},
-    {"report", "List every break in the sound with its cause, and show each route's margin", declare_report},
     {"box", "List new boxes, adopt one, or replace a dead one with a spare", declare_box},
     {"key", "Make and change keys", declare_key},
     {"fault", "Break something in a running plant", nullptr},

@@ -12,7 +12,6 @@
 #include <vector>
 
 #include "base/result.hpp"
-#include "control/leader/break_record.hpp"
 #include "control/leader/sap_directory.hpp"
 #include "control/request.hpp"
 #include "control/show/show_messages.hpp"
@@ -312,11 +311,6 @@ class ControllerApi {
   virtual void keep_memo(const std::string& name, std::optional<std::string> text) = 0;
   virtual bool has_saved_memo(const std::string& name) const = 0;
   virtual std::map<std::string, std::string> memos() const = 0;
-
-  /// What the nodes have observed, for the report of breaks in the sound.
-  virtual BreakSnapshot breaks() const = 0;
-  /// Adds what a backup has of those. Give the controller a turn afterwards.
-  virtual void add_breaks(BreakArchive lacking) = 0;
 
   virtual Leadership leadership() const = 0;
   virtual KeyProgress keys() const = 0;

@@ -3,7 +3,6 @@
 #include "control/leader/request_log.hpp"
 #include "control/messages.hpp"
 #include "control/messages.pb.h"
-#include "control/observation_schema.hpp"
 #include "control/request.pb.h"
 #include "control/shared_schema.hpp"
 #include "timing/round_trip.hpp"
@@ -108,9 +107,8 @@ CORVANE_FIELDS(ShowSwitch, version, serial, from);
 CORVANE_FIELDS(Status, echo, device, sequence, session, time, disk_trouble, confirmed, playing, health, first_incident,
                incidents, show, saved_show, show_switch, not_understood, differing_copies, catch_up, open_gaps,
                held_mutes, patches_by_output);
-CORVANE_FIELDS(Observations, age, after, up_to, told_from, told_until, changed);
 CORVANE_FIELDS(StatusReport, life, sequence, clock, calendar_error, ports, readings, keys, last_order, reference,
-               software_stamps, saved_settings, echo, inputs, build, card, feeds, observations);
+               software_stamps, saved_settings, echo, inputs, build, card, feeds);
 CORVANE_FIELDS(Order, id, button, port, life, sequence);
 CORVANE_FIELDS(KeyUpdate, encrypted, oldest, life);
 CORVANE_CHOICES(Message, poll, status, status_report, glance, key_update, order, beacon, switch_settings, show_report,

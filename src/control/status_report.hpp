@@ -9,7 +9,6 @@
 #include "base/ids.hpp"
 #include "base/time.hpp"
 #include "control/keyring.hpp"
-#include "control/observation.hpp"
 #include "media/foreign_feed.hpp"
 #include "media/meter.hpp"
 #include "timing/port_fault.hpp"
@@ -69,7 +68,6 @@ struct StatusReport {
   std::string build{};                  ///< see platform::Platform
   std::string card{};                   ///< see platform::Converters
   std::vector<media::FeedStatus> feeds{};
-  Observations observations{};
 };
 
 /// From a controller to a device: somebody is looking at its meters.
@@ -80,8 +78,6 @@ struct Glance {};
 struct Order {
   /// In place of a button: the node is only to echo the id, which shows that its bulletins are no recording.
   static constexpr std::uint8_t kChallenge = 0xff;
-  /// Likewise: the id is the revision up to which the controller has the node's Observations.
-  static constexpr std::uint8_t kTaken = 0xfe;
 
   std::uint64_t id = 0;
   std::uint8_t button = 0;  ///< a platform::Button

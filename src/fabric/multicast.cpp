@@ -30,7 +30,6 @@ bool Multicast::on_igmp(PortId port, const wire::IgmpMessage& message, LocalTime
   Port& at = ports_[port];
   bool used = false;
   if (message.kind() == wire::IgmpMessage::Kind::report) {
-    heard_at_ = now;
     used = at.querier.on_report(message, now);
   } else if (message.kind() != wire::IgmpMessage::Kind::other && at.subscriber) {
     at.subscriber->on_query(message);
@@ -56,7 +55,6 @@ void Multicast::on_membership(PortId port, wire::Membership membership, bool wan
   } else {
     entry.members.erase(place);
   }
-  entry.flow.note_asked(heard_at_);
   ask_trunks(entry);
   if (entry.members.empty()) entries_.erase(membership.key());
 }

@@ -7,7 +7,6 @@
 #include <span>
 #include <vector>
 
-#include "fabric/flow_watch.hpp"
 #include "fabric/querier.hpp"
 #include "fabric/subscriber.hpp"
 
@@ -28,16 +27,7 @@ class Multicast final : private Querier::Listener {
 
   /// Calls `send(port)` once for each port that wants a packet. False when none does.
   template <class Send>
-  bool forward(PortId ingress, wire::Membership packet, Send&& send, Bytes payload = {}, LocalTime arrived = {});
-
-  void look(FlowWatch& watch, LocalTime now) {
-    for (auto& [key, entry] : entries_) {
-      const bool is_for_one_trunk = entry.members.size() == 1 && ports_[entry.members[0]].kind == PortKind::trunk;
-      watch.look(entry.membership.group, is_for_one_trunk ? std::optional(entry.members[0]) : std::nullopt, entry.flow,
-                 now);
-    }
-    watch.finish(now);
-  }
+  bool forward(PortId ingress, wire::Membership packet, Send&& send);
 
   /// False when the message is of no use here.
   bool on_igmp(PortId port, const wire::IgmpMessage& message, LocalTime now);
@@ -59,7 +49,6 @@ class Multicast final : private Querier::Listener {
     std::optional<PortId> upstream;  ///< where its packets come in
     bool flowing = false;            ///< since the last sweep
     boost::container::small_vector<PortId, 12> members;
-    Flow flow{};
   };
 
   Entry* find(wire::Membership membership) {
@@ -79,20 +68,18 @@ class Multicast final : private Querier::Listener {
   std::vector<PortId> trunks_;
   boost::unordered_flat_map<std::uint64_t, Entry> entries_;
   std::uint64_t any_source_ = 0;  ///< a bit of each group that anyone has joined so. It spares most packets a search
-  LocalTime heard_at_;            ///< of the last report
   LocalTime sweep_due_ = kAtOnce;
   LocalTime due_ = kAtOnce;
 };
 
 template <class Send>
-bool Multicast::forward(PortId ingress, wire::Membership packet, Send&& send, Bytes payload, LocalTime arrived) {
+bool Multicast::forward(PortId ingress, wire::Membership packet, Send&& send) {
   bool sent = false;
   Entry* exact = packet.any_source() ? nullptr : find(packet);
   if (exact != nullptr) {
     if (!exact->upstream) [[unlikely]]
       found_upstream(*exact, ingress);
     exact->flowing |= exact->upstream == ingress;
-    exact->flow.hear(payload, arrived);
     for (const PortId port : exact->members) {
       if (port == ingress && ports_[port].kind != PortKind::host) continue;
       send(port);
@@ -100,8 +87,7 @@ bool Multicast::forward(PortId ingress, wire::Membership packet, Send&& send, By
     }
   }
   if ((any_source_ & bit_of(packet.group)) == 0) return sent;
-  if (Entry* any = find({packet.group, {}})) {
-    any->flow.hear(payload, arrived);
+  if (const Entry* any = find({packet.group, {}})) {
     for (const PortId port : any->members) {
       if (port == ingress || (exact != nullptr && std::ranges::binary_search(exact->members, port))) continue;
       send(port);

@@ -19,9 +19,6 @@ constexpr std::size_t kWireOverhead = 24;
 /// Control traffic goes ahead of audio, and has long since been sent again by this age.
 constexpr Duration kControlLifetime = 500ms;
 
-/// A frame that has waited this long for the switch itself may miss its deadline.
-constexpr Duration kStall = 2ms;
-
 /// 224.0.0.x is never joined by IGMP, so a snooping switch floods it (RFC 4541 §2.1.2).
 bool is_snooped(wire::Ipv4 destination) { return destination.is_multicast() && destination.bits >> 8 != 0xe0'0000; }
 
@@ -66,8 +63,6 @@ Switch::Switch(const SwitchConfig& config, const platform::Platform& platform, p
       store_(platform.disk) {
   CORVANE_ASSERT(config.ports.size() == ports.count());
   guards_.resize(ports.count());
-  status_reporter_.name_ports(neighbours_);
-  status_reporter_.observe = [this] { multicast_.look(flow_watch_, clock_.now()); };
   TimingPorts& own = *this;
   timing::Transmitter& passed_on = *this;
   if (config.ptp == timing::SwitchKind::boundary) boundary_.emplace(config.timing, platform, own);
@@ -86,11 +81,6 @@ void Switch::on_frame(PortId port, Bytes bytes, LocalTime arrived) {
   if (Timekeeper::wants(frame->datagram)) return on_timing(port, *frame, bytes, arrived);
   // After a stall, a dead backlog would hold up the live streams on every port that it crossed.
   const Duration waited = clock_.now() - arrived;
-  if (waited > kStall) [[unlikely]] {
-    const LocalTime from = std::max(arrived, std::exchange(last_turn_, clock_.now()));
-    if (boundary_ && clock_.now() - from > kStall)
-      status_reporter_.observations().note({ObservationLog::Kind::stalled}, {from, clock_.now()}, clock_.now());
-  }
   if (waited > std::min(audio_lifetime_, kControlLifetime)) [[unlikely]] {
     const wire::Traffic traffic = wire::traffic_of(frame->datagram.dscp, frame->datagram.destination.port, marks_);
     if ((traffic == wire::Traffic::audio && waited > audio_lifetime_) ||
@@ -98,7 +88,7 @@ void Switch::on_frame(PortId port, Bytes bytes, LocalTime arrived) {
       return reporter_.discarded(port, Discard::unwanted);
     }
   }
-  if (is_snooped(frame->datagram.destination.address)) return forward_multicast(port, *frame, bytes, arrived);
+  if (is_snooped(frame->datagram.destination.address)) return forward_multicast(port, *frame, bytes);
   if (frame->datagram.destination.address == address_) return on_own_datagram(port, *frame);
   forward_by_station(port, *frame, bytes);
 }
@@ -170,11 +160,10 @@ void Switch::on_igmp(PortId port, const wire::Frame& frame) {
   if (!multicast_.on_igmp(port, *message, clock_.now())) reporter_.discarded(port, Discard::unwanted);
 }
 
-void Switch::forward_multicast(PortId ingress, const wire::Frame& frame, Bytes bytes, LocalTime arrived) {
+void Switch::forward_multicast(PortId ingress, const wire::Frame& frame, Bytes bytes) {
   const wire::Membership packet{frame.datagram.destination.address, frame.datagram.source.address};
   const auto copy_to = [&](PortId port) { pass_on(port, bytes); };
-  if (!multicast_.forward(ingress, packet, copy_to, frame.datagram.payload, arrived))
-    reporter_.discarded(ingress, Discard::unwanted);
+  if (!multicast_.forward(ingress, packet, copy_to)) reporter_.discarded(ingress, Discard::unwanted);
 }
 
 // Flooding what it has not learned is what lets unicast cross a switch from the moment that it restarts.
@@ -211,7 +200,6 @@ void Switch::on_carrier(PortId port, bool up) {
 }
 
 LocalTime Switch::run() {
-  last_turn_ = clock_.now();
   const LocalTime disk_due = boundary_ ? keep_settings() : LocalTime::never();
   const LocalTime timing_due = boundary_ ? boundary_->run() : LocalTime::never();
   if (boundary_ && status_reporter_.has_news(*boundary_)) {

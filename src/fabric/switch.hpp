@@ -50,7 +50,7 @@ class Switch final : public platform::Node,
   void on_timing(PortId port, const wire::Frame& frame, Bytes bytes, LocalTime arrived);
   void on_own_datagram(PortId port, const wire::Frame& frame);
   void on_igmp(PortId port, const wire::Frame& frame);
-  void forward_multicast(PortId ingress, const wire::Frame& frame, Bytes bytes, LocalTime arrived);
+  void forward_multicast(PortId ingress, const wire::Frame& frame, Bytes bytes);
   void forward_by_station(PortId ingress, const wire::Frame& frame, Bytes bytes);
 
   void send_timing(PortId port, const wire::Datagram& datagram, platform::StampTag tag) override;
@@ -97,8 +97,6 @@ class Switch final : public platform::Node,
   std::vector<Uid> neighbours_;
   std::vector<Uid> shows_neighbours_;  ///< by the stored show's port numbers, where those differ
   SwitchStore store_;
-  fabric::FlowWatch flow_watch_{status_reporter_.observations(), neighbours_};
-  LocalTime last_turn_;
 };
 
 }  // namespace corvane::nodes

@@ -227,10 +227,7 @@ Verdict PacketIntake::take_foreign(Subscription& subscription, Leg leg, const wi
                                   : stream.offer(copy, clock_.now());
   }
   if (subscription.lanes) tell_standby_of_place(subscription, copy, clock_.now());
-  if (!in_time) [[unlikely]] {
-    subscription.heard.unplayable_margin.set(copy.margin);
-    return subscription.heard.unplayable.set(arrived);
-  }
+  if (!in_time) return;
   subscription.note_arrival(copy.leg, arrived);
   if (rules_.tag_keys.count > 0) subscription.tags.note_played();
 }

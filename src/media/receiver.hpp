@@ -132,13 +132,6 @@ class Receiver {
   /// When a packet to the group of `stream` last proved to be of another stream, format or sender.
   std::optional<LocalTime> last_refusal(const Stream& stream) const;
 
-  struct Unplayable {
-    LocalTime at;
-    Duration margin;
-  };
-  /// The last packet of a stream that was sound, and too early or too late to be played.
-  std::optional<Unplayable> last_unplayable(StreamId stream) const;
-
   /// The foreign streams, joined and arriving, whose senders are off show time or drift from it.
   std::vector<FeedClock> wrong_clocks(LocalTime now) const;
 

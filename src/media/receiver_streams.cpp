@@ -120,14 +120,6 @@ std::optional<LocalTime> Receiver::last_refusal(const Stream& stream) const {
   return subscription ? if_ever(subscription->heard.refusal) : std::nullopt;
 }
 
-std::optional<Receiver::Unplayable> Receiver::last_unplayable(StreamId stream) const {
-  for (auto [each, end] = joined_.equal_range(stream); each != end; ++each) {
-    const Subscription::Heard& heard = each->second.subscription->heard;
-    if (const auto at = if_ever(heard.unplayable)) return Unplayable{*at, heard.unplayable_margin.get()};
-  }
-  return std::nullopt;
-}
-
 std::vector<FeedClock> Receiver::wrong_clocks(LocalTime now) const {
   std::vector<FeedClock> found;
   for (auto each = joined_.lower_bound(kForeignBit); each != joined_.end(); ++each) {

@@ -2,13 +2,11 @@
 #pragma once
 
 #include <algorithm>
-#include <memory>
 #include <optional>
 
 #include "media/catch_up_limits.hpp"
 #include "media/packet_tag.hpp"
 #include "media/packetiser.hpp"
-#include "media/shortfall.hpp"
 #include "media/stream.hpp"
 
 namespace corvane::media {
@@ -99,22 +97,6 @@ class Sender {
   const SenderInfo& info() const { return info_; }
   LatencyRange latencies() const { return latencies_; }
 
-  /// Every copy of a sender has the same.
-  const std::shared_ptr<Shortfalls>& shortfalls() const { return shortfalls_; }
-
-  /// Nothing that is due by `now` can be sent.
-  void note_no_source(ShowTime now) {
-    if (!next_ && !first_without_source_) first_without_source_ = now;
-    shortfalls_->unsent.add(next_ ? next_time_ : *first_without_source_, now);
-  }
-
-  /// Notes the packet if it leaves with so little time in hand that the way may take the rest.
-  void note_if_late(Shortfall& late, PacketNumber packet, ShowTime instant) const {
-    const Cadence& cadence = packetiser_.cadence();
-    if (instant + std::max<Duration>(latencies_.shortest / 4, 1ms) > cadence.deadline(packet, latencies_.shortest))
-      late.add(cadence.send_time(packet), cadence.send_time(packet + 1));
-  }
-
   /// The oldest packet that a backlog `from` a packet on may begin with at `now`.
   PacketNumber first_in_time(PacketNumber from, ShowTime now) const {
     const Cadence& cadence = packetiser_.cadence();
@@ -141,7 +123,6 @@ class Sender {
   /// A turn may be so slow that by `instant` that packet is too late after all, and so would each one after it be. Then
   /// this skips it, and more each time, until what is sent has time to arrive.
   bool keeps_up(ShowTime instant, Duration capture_delay) {
-    note_if_late(shortfalls_->late, *next_, instant);
     if (instant - capture_delay - next_time_ < latency_ / 8) lead_ = {};
     if (instant + lead_ / 4 < packetiser_.cadence().deadline(*next_, latency_for(*next_, instant))) return true;
     lead_ = std::min<Duration>(std::max<Duration>(2 * lead_, 1ms), latency_ / 2);
@@ -205,7 +186,7 @@ class Sender {
   }
 
   /// The packet that is due has no content. Its receivers report a gap.
-  void leave_out() { give_up_until(*next_ + 1); }
+  void leave_out() { move_to(*next_ + 1); }
 
   ShowTime next_time() const { return next_time_ < burst_ends_ ? next_time_ : std::max(next_time_, next_burst_); }
 
@@ -265,13 +246,7 @@ class Sender {
       first_of_skip_ = first;
       owes_first_ = true;
     }
-    give_up_until(packet);
-  }
-
-  void give_up_until(PacketNumber packet) {
-    const ShowTime from = next_time_;
     move_to(packet);
-    shortfalls_->unsent.add(from, next_time_);
   }
 
   void note_skipped(PacketNumber until) {
@@ -320,8 +295,6 @@ class Sender {
   PacketNumber credited_until_ = 0;
   double credit_ = 0;  ///< in skipped packets that may go now
   TagKeys tag_keys_;
-  std::optional<ShowTime> first_without_source_;
-  std::shared_ptr<Shortfalls> shortfalls_ = std::make_shared<Shortfalls>();
 };
 
 }  // namespace corvane::media

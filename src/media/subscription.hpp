@@ -54,10 +54,6 @@ struct Subscription {
     Relaxed<bool> has_same_last_packet;
     PerLeg<Relaxed<LocalTime>> steady_since{Relaxed(LocalTime::never()), Relaxed(LocalTime::never())};
 
-    /// The last packet that was sound, and too early or too late to be played.
-    Relaxed<LocalTime> unplayable{LocalTime::never()};
-    Relaxed<Duration> unplayable_margin;
-
     /// The last packet of a foreign stream by which its sender's clock was wrong, and that FeedClock.
     Relaxed<LocalTime> wrong_clock{LocalTime::never()};
     Relaxed<Duration> behind;

@@ -12,11 +12,6 @@
 namespace corvane::nodes {
 namespace {
 
-using Observed = ObservationLog::Kind;
-
-/// A turn of control that is this late may mean that the whole process was stopped.
-constexpr Duration kStall = 20ms;
-
 constexpr LocalTime kLongAgo{std::numeric_limits<std::int64_t>::min()};
 
 /// Metering reads every sample, so a device does it only while somebody looks.
@@ -88,10 +83,6 @@ void Device::inherit(const Hardware& hardware) {
   if (keeper_) keeper_->inherit(hardware.ceilings);
 }
 
-void Device::note_new_place() {
-  if (status_reporter_) status_reporter_->observations().mark({Observed::new_place}, platform_.clock.now());
-}
-
 void Device::reconfigure(const DeviceConfig& config) {
   at_ease_ = false;
   if (time_kept_) keep_time();
@@ -99,8 +90,7 @@ void Device::reconfigure(const DeviceConfig& config) {
   timekeeper_.reconfigure(config.timing);
   receiver_.set_has_controller(has_controller_);
   own_latencies_ = config.own_latencies;
-  if (std::exchange(show_version_, config.show_version) != config.show_version && status_reporter_)
-    status_reporter_->observations().mark({Observed::new_version}, platform_.clock.now());
+  show_version_ = config.show_version;
   sends_files_ = config.sends_files;
   receiver_.set_latency(config.latency, config.latency_change, config.show_version, config.own_latency);
   set_senders(config);
@@ -120,25 +110,6 @@ void Device::reconfigure(const DeviceConfig& config) {
   keeper_.emplace(*config.keeper, platform_, network_, receiver_);
   status_reporter_.emplace(StatusReporterConfig{agent.node, agent.show.uid, agent.controllers}, 2, platform_,
                            keeper_->outlet());
-  keeper_->set_watch(
-      sound_watch_.emplace(status_reporter_->observations(), platform_.clock, timekeeper_.samples(), receiver_));
-  sound_watch_->set_senders(senders_);
-  sound_watch_->look();
-  status_reporter_->observe = [this] { observe(); };
-}
-
-void Device::observe() {
-  const bool is_unlocked = timekeeper_.status().state == timing::LockState::unlocked;
-  status_reporter_->observations().set(Observed::unlocked, 0, is_unlocked ? 1 : 0, platform_.clock.now());
-  sound_watch_->look();
-  keeper_->keep(status_reporter_->observations());
-}
-
-void Device::note_stall() {
-  const LocalTime now = platform_.clock.now();
-  if (now - turn_due_ > kStall) [[unlikely]]
-    status_reporter_->observations().note({Observed::stalled}, {last_turn_, now}, now);
-  last_turn_ = now;
 }
 
 void Device::set_senders(const DeviceConfig& config) {
@@ -155,7 +126,6 @@ void Device::set_senders(const DeviceConfig& config) {
     dscp = sender.packetiser().cadence().is_video() ? network_.marks().video : network_.marks().audio;
   }
   senders_ = std::move(senders);
-  if (sound_watch_) sound_watch_->set_senders(senders_);
   pace_catching_up(senders_, live_catch_up_.most_percent > 0 ? live_catch_up_ : config.catch_up);
   key_state_.reset();
   follow_keys();
@@ -312,10 +282,7 @@ LocalTime Device::run() {
   if (keeper_) {
     due = std::min(due, ask_keepers());
     due = std::min(due, keeper_->run(timekeeper_.samples(), timekeeper_.status(), engine_.mutes_when_unlocked()));
-    note_stall();
-    sound_watch_->run();
     due = std::min(due, run_herald());
-    turn_due_ = std::max(due, platform_.clock.now());
   }
   const bool meters = metered_until_ || (keeper_ && keeper_->watches_feeds());
   engine_.meter_outputs(meters);
@@ -377,9 +344,7 @@ LocalTime Device::run_media() {
 
 void Device::take_gaps() {
   engine_.findings().gaps.consume_all([this](const media::Gap& gap) {
-    if (!keeper_) return;
-    keeper_->logbook().note_gap(gap);
-    sound_watch_->note_gap(gap);
+    if (keeper_) keeper_->logbook().note_gap(gap);
   });
 }
 

@@ -59,8 +59,6 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   };
   Hardware hardware() const;
   void inherit(const Hardware& hardware);
-  /// Its box was running already, and a controller has given it this place.
-  void note_new_place();
 
   void on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) override;
   void on_departure(Leg leg, platform::StampTag tag, LocalTime departed) override;
@@ -91,8 +89,6 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   LocalTime run_media();
   LocalTime play_file_routes();
   LocalTime run_herald();
-  void observe();
-  void note_stall();
   void make_room();
   void take_gaps();
   void take_findings();
@@ -153,9 +149,6 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   std::optional<RouteKeeper> keeper_;
   std::optional<FailoverStore> failovers_;         ///< if it has no keeper
   std::optional<StatusReporter> status_reporter_;  ///< if it has a keeper
-  std::optional<SoundWatch> sound_watch_;          ///< likewise
-  LocalTime turn_due_ = LocalTime::never();
-  LocalTime last_turn_;
   std::optional<LocalTime> metered_until_;
   std::optional<LocalTime> time_kept_;  ///< the turn in which the timekeeper last ran
   Announcer announcer_{network_, platform_.keys.ring().plant_id};

@@ -263,7 +263,6 @@ void ManagedHost::start(const control::NodeSettings& settings) {
     host_ = (device_ = std::make_unique<Device>(device_config(settings), platform_, network_)).get();
   }
   if (former_) device_ ? device_->inherit(*former_) : grandmaster_->timekeeper().inherit(former_->clocks);
-  if (device_ && (former_ || reported_)) device_->note_new_place();
   for (const Leg leg : kLegs) {
     if (carrier_[leg]) host_->on_carrier(leg, true);
   }

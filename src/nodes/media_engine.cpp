@@ -167,10 +167,7 @@ void MediaEngine::forecast(Forecast& forecast) {
 
 ShowTime MediaEngine::send_due(Running& running, ShowTime now) {
   media::Sender& sender = running.sending.sender;
-  if (!converters_.has_source(sender.stream())) [[unlikely]] {
-    sender.note_no_source(now);
-    return now + kSourceWait;
-  }
+  if (!converters_.has_source(sender.stream())) return now + kSourceWait;
   const Duration capture_delay = first_try(converters_.capture_delay(sender.stream()));
   const Duration head_start = sender.packetiser().cadence().head_start(player_.clock().renumbering().total);
   const Duration delay = capture_delay - head_start;

@@ -44,13 +44,6 @@ void RouteKeeper::report_wait(const media::Route& route, media::SampleSpan stamp
   if (gap.packets == 0) return;
   reporter_.gap(route.selected(), gap);
   logbook().note_gap(gap);
-  watch_->note_wait(route, gap);
-}
-
-void RouteKeeper::keep(ObservationLog& log) {
-  if (!agent_.has_read_disk()) return;
-  if (const auto saved = agent_.take_saved_observations()) log.restore(*saved);
-  if (const auto saved = log.take_save(clock_.now())) agent_.save_observations(*saved);
 }
 
 }  // namespace corvane::nodes

@@ -8,7 +8,6 @@
 #include "media/receiver.hpp"
 #include "nodes/feed_watch.hpp"
 #include "nodes/route_outlet.hpp"
-#include "nodes/sound_watch.hpp"
 #include "timing/sample_clock.hpp"
 
 namespace corvane::nodes {
@@ -22,11 +21,6 @@ class RouteKeeper final : private control::Playout, private control::RouteClient
  public:
   RouteKeeper(const RouteKeeperConfig& config, const platform::Platform& platform, platform::Network& network,
               media::Receiver& receiver);
-
-  /// Before the first run().
-  void set_watch(SoundWatch& watch) { watch_ = &watch; }
-  /// Swaps observations with the disk: those of earlier lives, and those that no controller takes.
-  void keep(ObservationLog& log);
 
   void reconfigure(const RouteKeeperConfig& config) { agent_.reconfigure(config.routing); }
   void on_datagram(Leg leg, const wire::Datagram& datagram);
@@ -64,7 +58,6 @@ class RouteKeeper final : private control::Playout, private control::RouteClient
   void prepare(std::span<const media::Route> routes) override { receiver_.prepare(routes); }
   media::SampleTime patch(std::span<const media::Route> routes, media::SampleTime from) override {
     const std::int64_t renumbering = media::samples_in(renumbering_);
-    watch_->note_patch(routes, from - renumbering);
     return receiver_.patch(routes, from - renumbering) + renumbering;
   }
   void set_lacks_table(bool lacks) override { receiver_.set_lacks_table(lacks); }
@@ -93,7 +86,6 @@ class RouteKeeper final : private control::Playout, private control::RouteClient
   void set_output(media::OutputId output, const control::OutputSettings& settings, bool is_ramped) override {
     converters_.set_level(output, settings.level(), is_ramped);
     feed_watch_.set(output, settings);
-    watch_->note_mute(output, settings.level().muted);
   }
   void set_tone(media::OutputId output, const media::Tone& tone) override {
     converters_.set_tone(output, tone);
@@ -112,7 +104,6 @@ class RouteKeeper final : private control::Playout, private control::RouteClient
   media::Receiver& receiver_;
   RouteOutlet outlet_;
   FeedWatch feed_watch_;
-  SoundWatch* watch_ = nullptr;
   std::set<media::OutputId> toned_;
   control::RouteClient agent_;
   bool is_muted_for_want_of_lock_ = false;

@@ -60,18 +60,15 @@ void StandbyEngine::send_overdue(const Stream& stream, ShowTime now) {
   renumbering.was_at_start = false;
   if (const media::PacketNumber in_time = sender.first_in_time(packet, now); in_time > packet) {
     if (const auto first = sender.goes_first(packet, in_time, now)) batch_.send(stream.sending, *first, renumbering);
-    sender.shortfalls()->unsent_by_standby.add(cadence.send_time(packet), cadence.send_time(in_time));
     packet = in_time;
     stream.progress->skipped_until.raise_to(packet);
   }
   const ShowTime until = std::min(overdue - platform_.converters().capture_delay(sender.stream()),
                                   cadence.send_time(packet) + 2 * std::max<Duration>(interval(), 1ms));
   while (cadence.send_time(packet) <= until) {
-    if (!batch_.send(stream.sending, packet, renumbering)) {
-      if (stream.sending.feed || !platform_.converters().has_lost_capture()) return;
-      sender.shortfalls()->unsent_by_standby.add(cadence.send_time(packet), cadence.send_time(packet + 1));
-    }
-    sender.note_if_late(sender.shortfalls()->late_by_standby, packet, now);
+    if (!batch_.send(stream.sending, packet, renumbering) &&
+        (stream.sending.feed || !platform_.converters().has_lost_capture()))
+      return;
     has_covered_ = true;
     batch_.add(stream.progress, packet);
     packet = std::max(packet + 1, stream.progress->next.get());

@@ -1,7 +1,6 @@
 #include "nodes/status_reporter.hpp"
 
 #include <algorithm>
-#include <numeric>
 
 #include "base/random.hpp"
 #include "timing/limits.hpp"
@@ -17,9 +16,6 @@ constexpr Duration kWarmUp = 400ms;
 /// An order that names an older bulletin than this has been held up, and its operator has stopped waiting.
 constexpr std::uint64_t kOldestOrder = 8;
 
-/// Between the bulletins of a node that has more observations than one can hold.
-constexpr Duration kBacklogInterval = 50ms;
-
 /// No card's stamps are this noisy.
 constexpr Duration kSoftwareNoise = 1us;
 
@@ -30,10 +26,7 @@ StatusReporter::StatusReporter(const StatusReporterConfig& config, PortId ports,
     : clock_(platform.clock),
       keys_(platform.keys),
       transport_(config.node, outlet, config.show),
-      observations_(Random(~platform.entropy).next() | 1, clock_.now()),
-      dark_since_(ports, clock_.now()),
-      port_names_(ports) {
-  std::iota(port_names_.begin(), port_names_.end(), 0);
+      dark_since_(ports, clock_.now()) {
   Random random(~platform.entropy);
   transport_.set_life(bulletin().life = random.next() | 1);
   bulletin().ports.resize(ports);
@@ -50,7 +43,6 @@ void StatusReporter::set_controllers(std::vector<Uid> controllers) {
 }
 
 void StatusReporter::on_carrier(PortId port, bool up) {
-  observations_.set(ObservationLog::Kind::no_carrier, port_names_[port], up ? 0 : 1, clock_.now());
   bulletin().ports[port].carrier = up;
   if (!up) dark_since_[port] = clock_.now();
 }
@@ -59,11 +51,6 @@ void StatusReporter::obey(const control::Order& order, Timekeeper& timekeeper) {
   if (order.life != bulletin().life || bulletin().sequence - order.sequence > kOldestOrder) return;
   if (order.button == control::Order::kChallenge) {
     if (std::exchange(bulletin().echo, order.id) != order.id) hurry();
-    return;
-  }
-  if (order.button == control::Order::kTaken) {
-    if (observations_.note_taken(order.id)) send_at_ = std::min(send_at_, clock_.now() + kBacklogInterval);
-    look_at_ = std::min(look_at_, send_at_);
     return;
   }
   const bool fresh = order.sequence > obeyed_after_;
@@ -93,14 +80,11 @@ bool StatusReporter::look(const Timekeeper& timekeeper) {
   look_at_ = std::min(now + kLookInterval, send_at_);
   const timing::ClockStatus before = std::exchange(bulletin().clock, timekeeper.status());
   bool changed = before.state != bulletin().clock.state || before.grandmaster != bulletin().clock.grandmaster;
-  observe();
-  observations_.run(now, timekeeper.samples().show_time());
   bulletin().reference = timekeeper.reference_status();
   bulletin().software_stamps = true;
   for (PortId port = 0; port < dark_since_.size(); ++port) {
     bulletin().software_stamps &= clock_.stamp_quality(port).noise >= kSoftwareNoise;
     control::PortReport& report = bulletin().ports[port];
-    if (!report.carrier) observations_.set(ObservationLog::Kind::no_carrier, port_names_[port], 1, dark_since_[port]);
     // A lost carrier is told no sooner than a silent cut, so that all the witnesses of one fault speak together.
     if (!report.carrier && now - dark_since_[port] < timing::kLinkTimeout) continue;
     report.untrusted_growth = timekeeper.untrusted_growth(port);
@@ -114,7 +98,6 @@ bool StatusReporter::look(const Timekeeper& timekeeper) {
 
 void StatusReporter::send(Duration interval) {
   ++bulletin().sequence;
-  observations_.describe(bulletin().observations, clock_.now());
   control::KeyState& keys = bulletin().keys;
   keys = {keys_.ring().oldest().number, keys_.ring().newest().number, keys.saved, keys_.retired_before()};
   if (keys_.is_saved()) keys.saved = keys.newest;

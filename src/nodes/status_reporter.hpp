@@ -1,16 +1,13 @@
 // The part of a switch, a grandmaster or a device that sends the controllers its bulletins, and takes their orders.
 #pragma once
 
-#include <algorithm>
 #include <array>
-#include <functional>
 #include <optional>
 #include <span>
 #include <utility>
 #include <vector>
 
 #include "control/transport.hpp"
-#include "nodes/observation_log.hpp"
 #include "nodes/route_outlet.hpp"
 #include "nodes/timekeeper.hpp"
 
@@ -29,16 +26,6 @@ class StatusReporter {
 
   void set_controllers(std::vector<Uid> controllers);
   void on_carrier(PortId port, bool up);
-
-  /// A switch's observations name each port by the uid at its far end.
-  void name_ports(std::span<const Uid> neighbours) {
-    std::ranges::copy(neighbours.first(std::min(neighbours.size(), port_names_.size())), port_names_.begin());
-  }
-
-  ObservationLog& observations() { return observations_; }
-
-  /// Called several times a second, so that the node can bring its observations up to date.
-  std::function<void()> observe = [] {};
 
   /// Has `timekeeper` carry out an order, unless it is old or a repeat. The next bulletin confirms it.
   void obey(const control::Order& order, Timekeeper& timekeeper);
@@ -74,10 +61,8 @@ class StatusReporter {
   std::vector<Uid> controllers_;
   control::ControlTransport transport_;
   control::Message message_ = control::StatusReport{};
-  ObservationLog observations_;
   std::optional<control::SwitchSettings> settings_;
   std::vector<LocalTime> dark_since_;
-  std::vector<std::uint32_t> port_names_;
   std::uint64_t obeyed_after_ = 0;  ///< the last bulletin that was sent before the last order
   LocalTime send_at_ = LocalTime::never();
   LocalTime look_at_ = LocalTime::never();

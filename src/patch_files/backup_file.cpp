@@ -4,8 +4,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "base/base64.hpp"
-#include "control/codec.hpp"
 #include "media/description.hpp"
 #include "show/file/node_keys.hpp"
 
@@ -132,11 +130,6 @@ control::ListedOutput output_in(const Json& object) {
 Backup backup_in(const Json& file) {
   Backup backup{file.at("made"), file.at("show"), {}, file.at("unheard"), {}, file.at("checksum")};
   if (file.contains("as_written")) backup.as_written = as_written_in(file.at("as_written"));
-  if (file.contains("breaks")) {
-    const std::optional<std::string> bytes = from_base64(file.at("breaks").get<std::string>());
-    if (bytes) backup.breaks = control::decode<control::BreakArchive>(Blob(bytes->begin(), bytes->end()));
-    if (!backup.breaks || !backup.breaks->makes_sense()) throw Error{"its log of breaks cannot be read"};
-  }
   Snapshot& tables = backup.tables;
   std::size_t in_all = 0;
   for (const auto& [receiver, outputs] : file.at("outputs").get_ref<const Json::object_t&>()) {
@@ -164,12 +157,8 @@ std::string write_backup(const Backup& backup) {
   for (const control::SaveScene& scene : backup.tables.scenes)
     scenes.push_back(text_of(
         {{"name", json_of(scene.name)}, {"receivers", scene.receivers}, {"routes", json_of(scene.routes.value())}}));
-  std::string written =
+  const std::string written =
       backup.as_written ? fmt::format("\"as_written\":{},\n", text_of(json_of(*backup.as_written))) : "";
-  if (backup.breaks) {
-    const Blob bytes = control::encode(*backup.breaks);
-    written += fmt::format("\"breaks\":\"{}\",\n", base64(std::string(bytes.begin(), bytes.end())));
-  }
   const std::string rest = fmt::format(
       "\"made\":{},\n\"unheard\":{},\n\"show\":{},\n{}\"outputs\":{},\n\"routes\":{},\n\"scenes\":[\n{}]}}\n",
       text_of(backup.made), text_of(backup.unheard), text_of(backup.show), written, text_of(outputs),

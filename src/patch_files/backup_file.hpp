@@ -32,10 +32,9 @@ struct Backup {
   std::string made;  ///< for people: when
   std::string show;  ///< as a show file, with its labels and the routes of its own file
   Snapshot tables;
-  std::vector<std::string> unheard{};             ///< receivers that may have held more than the store knew
-  std::optional<AsWritten> as_written{};          ///< the first builds did not save this
-  std::string checksum{};                         ///< once it has been read
-  std::optional<control::BreakArchive> breaks{};  ///< for the report. The first builds did not save this
+  std::vector<std::string> unheard{};     ///< receivers that may have held more than the store knew
+  std::optional<AsWritten> as_written{};  ///< the first builds did not save this
+  std::string checksum{};                 ///< once it has been read
 };
 
 std::string write_backup(const Backup& backup);

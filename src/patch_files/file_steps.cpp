@@ -273,12 +273,7 @@ class Runner {
 
 }  // namespace
 
-StepReply go_on(control::ControllerApi& desk, FileSteps& steps) {
-  StepReply standing = Runner(desk, steps).run();
-  const bool is_taken = standing.reply.outcome != Outcome::refused && standing.reply.outcome != Outcome::unavailable;
-  if (steps.breaks && is_taken) desk.add_breaks(*std::exchange(steps.breaks, {}));
-  return standing;
-}
+StepReply go_on(control::ControllerApi& desk, FileSteps& steps) { return Runner(desk, steps).run(); }
 
 std::vector<MutedOutputs> mutes_left(const control::ControllerApi& desk, const FileSteps& steps, Outcome outcome) {
   const auto& patch = std::get<Patch>(steps.request.action);

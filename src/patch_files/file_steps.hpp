@@ -24,7 +24,6 @@ struct FileSteps {
   std::string mistake{};           ///< why nothing could be worked out. It is refused for that, unless it is a retry
   std::string why_not_to_apply{};  ///< likewise, but only until the apply has been taken
   std::string why_not_to_begin{};  ///< likewise, but only until a restore has begun
-  std::optional<control::BreakArchive> breaks{};  ///< that a backup adds to the report, once its patch is taken
 };
 
 struct StepReply {

@@ -57,12 +57,6 @@ Result<Restore> restore_of(const Backup& backup, const show::Show& running, cons
 
 Result<std::string> write_and_read_back(const Backup& backup, const show::Show& running) {
   std::string file = write_backup(backup);
-  if (file.size() > kMostBackupBytes && backup.breaks) {
-    // The patch matters more than the report.
-    Backup smaller = backup;
-    smaller.breaks.reset();
-    return write_and_read_back(smaller, running);
-  }
   if (file.size() > kMostBackupBytes)
     return fail("a backup holds {} MiB at most; delete some scenes", kMostBackupBytes >> 20);
   const Result<Backup> read = read_backup(file);

@@ -131,7 +131,9 @@ tl::expected<Json, EtcdGateway::Failure> EtcdGateway::ask(http::Client& member, 
       Failure{fmt::format("etcd at {}: {}", member.address().authority(), why), is_refusal(number_in(reply, "code"))});
 }
 
-std::string bytes_in(const Json& object, const char* name) { return from_base64(text_in(object, name)).value_or(""); }
+std::string bytes_in(const Json& object, const char* name) {
+  return api::from_base64(text_in(object, name)).value_or("");
+}
 
 std::int64_t number_in(const Json& object, const char* name) {
   return whole_number<std::int64_t>(text_in(object, name)).value_or(0);

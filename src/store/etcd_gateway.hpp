@@ -4,8 +4,8 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
+#include "api/base64.hpp"
 #include "api/http/client.hpp"
-#include "base/base64.hpp"
 #include "base/key_value.hpp"
 
 namespace corvane::store {
@@ -61,6 +61,7 @@ class EtcdGateway {
 };
 
 // The gateway writes bytes in base 64, and 64-bit numbers as strings, and leaves out whatever is empty or zero.
+using api::base64;
 std::string bytes_in(const Json& object, const char* name);
 std::int64_t number_in(const Json& object, const char* name);
 

@@ -50,7 +50,7 @@ def test_the_openapi_file_describes_every_endpoint_and_each_answers_as_it_says(p
     for method, path in [("PUT", "/scenes/a"), ("POST", "/scenes/a/recall"), ("GET", "/scenes/a"), ("GET", "/scenes")]:
         assert api.send(method, path).status == 200
     assert api.send("DELETE", "/scenes/a", {"id": "forget-a"}).status == 200
-    for path in ("/controller", "/show", "/status", "/routes", "/log", "/show-log", "/report", "/report.html", "/export", "/requests/toured"):
+    for path in ("/controller", "/show", "/status", "/routes", "/log", "/show-log", "/export", "/requests/toured"):
         assert api.send("GET", path).status == 200
     for path in ("/health", "/topology", "/telemetry", "/history", "/devices/array", "/devices/array/meters"):
         assert api.send("GET", path).status == 200

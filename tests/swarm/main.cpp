@@ -3,7 +3,6 @@
 
 #include <CLI/CLI.hpp>
 #include <atomic>
-#include <fstream>
 #include <functional>
 #include <mutex>
 #include <set>
@@ -42,10 +41,8 @@ class Tally {
  public:
   explicit Tally(std::string program) : program_(std::move(program)) {}
 
-  void add(std::uint64_t seed, const Draws& draws, const Result<checker::Report>& report,
-           const checker::BreakFigures& breaks) {
+  void add(std::uint64_t seed, const Draws& draws, const Result<checker::Report>& report) {
     const std::lock_guard lock(mutex_);
-    breaks_.add(breaks);
     ++trials_;
     if (!report || !passed(*report)) {
       (is_wrong(report) ? wrong_ : late_).insert(seed);
@@ -86,7 +83,6 @@ class Tally {
     fmt::print("{} nights ended with a clock that was not yet locked\n", slewing_);
     fmt::print("outputs echoed for {:.1f} s in all\n", seconds(sum_.echo));
     fmt::print("{} of {} requests were acknowledged\n", acknowledged_, requests_);
-    if (breaks_.entries > 0) fmt::print("{}\n", breaks_.in_words());
     return failures == 0 ? 0 : 1;
   }
 
@@ -110,7 +106,6 @@ class Tally {
   std::uint64_t requests_ = 0;
   std::uint64_t acknowledged_ = 0;
   checker::ClockFigures sum_;
-  checker::BreakFigures breaks_;
   std::pair<Duration, std::uint64_t> widest_;  ///< the spread among the locked, and its seed
   std::map<std::string_view, std::string> misled_in_;
   std::string exceeded_in_;
@@ -126,9 +121,7 @@ int sweep(const std::string& program, const std::function<Draws(std::uint64_t)>&
     workers.emplace_back([&] {
       for (std::uint64_t seed = next++; seed < first + count; seed = next++) {
         const Draws draws = draws_of(seed);
-        checker::BreakFigures breaks;
-        const Result<checker::Report> report = run_trial(seed, draws, evidence::Scratch().path(), &breaks);
-        tally.add(seed, draws, report, breaks);
+        tally.add(seed, draws, run_trial(seed, draws, evidence::Scratch().path()));
       }
     });
   }
@@ -161,13 +154,7 @@ int replay(std::uint64_t seed, Draws draws, const std::filesystem::path& parent)
   const std::filesystem::path folder = parent / fmt::format("swarm-{}", seed);
   std::filesystem::remove_all(folder);
   std::filesystem::create_directories(folder);
-  checker::BreakFigures breaks;
-  const Result<checker::Report> report = run_trial(seed, draws, folder, &breaks);
-  if (draws.breaks) {
-    std::ofstream(folder / "breaks.txt") << fmt::format("{}\n{}\n{}\n\n{}", breaks.in_words(),
-                                                        fmt::join(breaks.wrong, "\n"), fmt::join(breaks.missing, "\n"),
-                                                        breaks.text);
-  }
+  const Result<checker::Report> report = run_trial(seed, draws, folder);
   if (report) fmt::print("{}", checker::as_table(*report));
   const bool good = report && passed(*report);
   fmt::print("{}\nThe show, the scenario and the evidence are in {}\n",

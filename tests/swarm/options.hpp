@@ -46,7 +46,6 @@ inline constexpr auto kOptions = std::to_array<Option>({
     {"--outputs", &Draws::outputs, 0.5, "", "The crew also mutes, trims, inverts and locks outputs, and sounds tones"},
     {"--restores", &Draws::restores, 0.5, "", "The crew also labels, backs up and restores"},
     {"--feeds", &Draws::feeds, 0.2, "", "A device also takes in a feed from another clock", 771'000'000},
-    {"--breaks", &Draws::breaks, 1, "", "Judge the report of breaks in the sound too", 771'000'000},
 });
 
 /// `draws`, and the further options that the seed draws. The night is the one that the seed has with those flags.

@@ -21,28 +21,11 @@ std::filesystem::path saved(const std::filesystem::path& file, const std::string
   return file;
 }
 
-/// With no leader at the end there is nobody to ask.
-void judge_breaks(const std::filesystem::path& folder, const std::optional<checker::LastLog>& log,
-                  checker::Report& report, checker::BreakFigures* figures) {
-  if (!log) return;
-  Result<checker::BreakFigures> found = checker::judge_break_report(folder, *log);
-  if (!found) return report[checker::Promise::gaps].add({log->at, "the report of breaks:", found.error().message});
-  for (const auto* faults : {&found->wrong, &found->missing}) {
-    for (const std::string& each : *faults)
-      report[checker::Promise::gaps].add({log->at, "in the report of breaks,", each});
-  }
-  if (figures) *figures = std::move(*found);
-}
-
 Result<checker::Report> play(const show::Show& show, const Schedule& schedule, std::uint64_t seed, Draws draws,
-                             const std::filesystem::path& folder, checker::BreakFigures* breaks) {
+                             const std::filesystem::path& folder) {
   const std::string night = fmt::format("duration = {}\n{}{}", quoted(schedule.length),
                                         draws.two_stores ? "separate_stores = true\n" : "", schedule.text);
   std::vector<std::string> unanswered;
-  std::optional<checker::LastLog> log;
-  const auto take_log = [&](const control::ControllerApi& desk, TrueTime at) {
-    if (draws.breaks) log = {at, desk.breaks(), report::stored_routes(desk.devices())};
-  };
   return show::load_scenario(saved(folder / "scenario.toml", night), show)
       .and_then([&](const show::Scenario& scenario) {
         return worlds::simulate(
@@ -51,8 +34,7 @@ Result<checker::Report> play(const show::Show& show, const Schedule& schedule, s
              .seed = seed,
              .threads = 1,
              .late_copies_until = draws.copies ? schedule.healed : 0s,
-             .box_rounds = {schedule.healed + 5s, schedule.healed + 7s, schedule.healed + 9s, schedule.healed + 11s},
-             .at_the_end = take_log},
+             .box_rounds = {schedule.healed + 5s, schedule.healed + 7s, schedule.healed + 9s, schedule.healed + 11s}},
             &unanswered);
       })
       .and_then([&](const worlds::RunOutcome&) { return checker::check({folder}); })
@@ -61,15 +43,13 @@ Result<checker::Report> play(const show::Show& show, const Schedule& schedule, s
         for (const std::string& each : unanswered)
           report[checker::Promise::ack].add({TrueTime{} + schedule.healed, "all was healed, but",
                                              "a request was still pending: " + each, false, true});
-        judge_breaks(folder, log, report, breaks);
         return report;
       });
 }
 
 }  // namespace
 
-Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::filesystem::path& folder,
-                                  checker::BreakFigures* breaks) {
+Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::filesystem::path& folder) {
   const Random random(seed);
   const Temper temper = draws.temper;
   Dice quorum(random.fork(20), temper);
@@ -129,7 +109,7 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
   if (partial && !meeting && voters == show::Voters::devices) schedule.length += 25s;
   if (meeting) schedule = with_meeting(*show, schedule, *meeting, Dice(random.fork(42), temper));
   if (meeting && has_crew) schedule.text += random_crew(schedule.met - 4s, schedule.met + 2s, Dice(random.fork(43)));
-  return play(*show, schedule, seed, draws, folder, breaks);
+  return play(*show, schedule, seed, draws, folder);
 }
 
 bool passed(const checker::Report& report) {

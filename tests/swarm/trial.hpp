@@ -4,7 +4,6 @@
 #include <filesystem>
 
 #include "base/result.hpp"
-#include "checker/break_report.hpp"
 #include "checker/report.hpp"
 #include "swarm/meeting.hpp"
 
@@ -49,13 +48,10 @@ struct Draws {
   bool stock_election = false;
   bool own_latencies = false;  ///< devices have latencies of their own, which `edits` change
   bool feeds = false;          ///< a device takes in a feed from another clock, and both of its ends fail
-  bool breaks = false;         ///< the report of breaks in the sound is judged too. The night is the same
 };
 
 /// Leaves show.toml, scenario.toml and the evidence in `folder`, which exists and is empty.
-/// A gap that the report of breaks lacks, or a wrong cause in it, breaks the promise `gaps`.
-Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::filesystem::path& folder,
-                                  checker::BreakFigures* breaks = nullptr);
+Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::filesystem::path& folder);
 
 /// No promise broke, and once healed every device locked to one grandmaster.
 /// With few voters a second time may be founded, hours from the first, so some clocks may still be slewing.

@@ -29,7 +29,7 @@ const base64Of = (file: File) =>
     reader.readAsDataURL(file);
   });
 
-export function offer(name: string, text: string) {
+function offer(name: string, text: string) {
   // The browser has dropped the byte order mark that Excel needs.
   const mark = name.endsWith(".csv") && /[^\0-\x7f]/.test(text) ? "\ufeff" : "";
   const href = URL.createObjectURL(new Blob([mark, text], { type: "application/octet-stream" }));

@@ -1,5 +1,4 @@
 // report.html: one file that needs nothing else.
-#include "base/html.hpp"
 #include "checker/page/parts.hpp"
 #include "checker/publish.hpp"
 #include "checker/summary.hpp"
@@ -36,7 +35,11 @@ std::string row(std::string_view promise, Verdict verdict, std::string_view says
 
 }  // namespace
 
-std::string page::escaped(std::string_view text) { return html_escaped(text); }
+std::string page::escaped(std::string_view text) {
+  std::string safe;
+  for (const char each : text) safe += each == '<' ? "&lt;" : each == '&' ? "&amp;" : std::string(1, each);
+  return safe;
+}
 
 std::string page::stopwatch(Duration since_start) {
   const auto whole = std::max(since_start, 0ns) / 1s;

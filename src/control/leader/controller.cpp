@@ -149,10 +149,6 @@ void Controller::hear(Leg leg, Uid node, StatusReport&& bulletin, LocalTime arri
   has_proved_source_ = challenges_.accept(node, leg, bulletin);
   StatusCache& board = std::ranges::count(colleagues_, node) > 0 ? staff_board_ : noticeboard_;
   if (term_) term_->show().hear(node, bulletin, arrived);
-  Observations observations = std::exchange(bulletin.observations, {});
-  if (const auto taken =
-          term_ ? term_->breaks().hear(node, bulletin.life, std::move(observations), arrived) : std::nullopt)
-    key_server_.send(node, Order{*taken, Order::kTaken, 0, bulletin.life, bulletin.sequence});
   board.pin(node, leg, std::move(bulletin), arrived);
 }
 
@@ -226,16 +222,8 @@ bool Controller::on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::I
     note_second_sender(delivery.from, *status, arrived);
   }
   if (std::holds_alternative<proto::TableReport>(*delivery.message)) term_->show().note_table(delivery.from);
-  const bool is_status = std::holds_alternative<Status>(*delivery.message);
   term_->receivers().hear(leg, delivery.from, std::move(*delivery.message), delivery.digest, arrived, now_());
-  if (is_status) note_margins(delivery.from);
   return true;
-}
-
-void Controller::note_margins(Uid node) {
-  const Mirror& mirror = term_->receivers().mirrors().at(node);
-  if (const auto& status = mirror.link().status())
-    term_->breaks().margins().hear(show_.plant, mirror.device(), *status);
 }
 
 /// A sender's own second leg, or its spare, is refused for a moment too.
@@ -535,16 +523,6 @@ void Controller::keep_memo(const std::string& name, std::optional<std::string> t
 bool Controller::has_saved_memo(const std::string& name) const { return term_ && term_->memos().is_saved(name); }
 
 std::map<std::string, std::string> Controller::memos() const { return term_ ? term_->memos().all() : Memos().all(); }
-
-BreakSnapshot Controller::breaks() const {
-  BreakSnapshot snapshot = term_ ? term_->breaks().snapshot(now_()) : BreakSnapshot{};
-  snapshot.controller = uid_;
-  return snapshot;
-}
-
-void Controller::add_breaks(BreakArchive lacking) {
-  if (term_) term_->breaks().add(std::move(lacking));
-}
 
 Leadership Controller::leadership() const {
   if (term_) return term_->leadership();

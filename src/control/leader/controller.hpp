@@ -98,8 +98,6 @@ class Controller final : public ControllerApi {
   void keep_memo(const std::string& name, std::optional<std::string> text) override;
   bool has_saved_memo(const std::string& name) const override;
   std::map<std::string, std::string> memos() const override;
-  BreakSnapshot breaks() const override;
-  void add_breaks(BreakArchive lacking) override;
   Leadership leadership() const override;
   KeyProgress keys() const override;
   bool is_on_trunks() const override { return key_server_.has_machine_switches(); }
@@ -119,7 +117,6 @@ class Controller final : public ControllerApi {
   void note_node(LocalTime arrived);
   void hear(Leg leg, Uid node, StatusReport&& bulletin, LocalTime arrived);
   void answer(const Order& challenge);
-  void note_margins(Uid node);
   void note_second_sender(Uid node, const Status& status, LocalTime arrived);
   void note_drop(const ControlTransport::Delivery& delivery, LocalTime now);
   Uid node_of(Uid sender) const;

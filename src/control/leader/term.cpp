@@ -18,7 +18,6 @@ Term::Term(const ShowLeader::Context& context, std::vector<Event>& events, const
       outcomes_(receivers_, show_, events, Random(random.next())),
       receivers_(context.show.plant, context.key_server, events, outcomes_, random.next() | 1),
       requests_(context.show, receivers_, show_, outcomes_),
-      breaks_(context.show),
       retry_at_(now) {
   receivers_.set_name_check([this](Uid sender) { return show_.vouches_for_names(sender, now_); });
   receivers_.set_apply_check([this](Uid receiver) {
@@ -40,7 +39,6 @@ Result<> Term::load(const Contents& store, LocalTime now) {
     damage_ = fmt::format("{} of the store's records were corrupt: routes and scenes come from the devices", *damaged);
   receivers_.follow(*show_.stored(), show_.is_founded(), false, now);
   requests_.follow_show();
-  breaks_.load(store);
   return {};
 }
 
@@ -64,7 +62,6 @@ void Term::on_show_changed(bool is_from_nodes) {
     requests_.follow_show();
   });
   outcomes_.review_all();
-  breaks_.follow_show(now_);
   events_.emplace_back(ShowChanged{show_.id().version});
 }
 
@@ -115,7 +112,6 @@ LocalTime Term::run(bool may_lead, bool may_have_rival, LocalTime now) {
   }
   next = std::min(next, outcomes_.run(now));
   next = std::min(next, receivers_.run(may_lead, now));
-  breaks_.run(now, show_time(now));
   return now < retry_at_ ? std::min(next, retry_at_) : next;
 }
 
@@ -123,14 +119,13 @@ std::optional<Transaction> Term::begin_commit(bool even_if_empty, LocalTime now)
   if (commit_began_ || now < retry_at_) return std::nullopt;
   const bool has_unsaved =
       show_.has_unsaved() || receivers_.has_unsaved() || outcomes_.has_unsaved() || memos_.has_unsaved();
-  if (!has_unsaved && !breaks_.has_unsaved() && !even_if_empty && failure_.empty()) return std::nullopt;
+  if (!has_unsaved && !even_if_empty && failure_.empty()) return std::nullopt;
   commit_began_ = now;
   Transaction transaction;
   show_.begin_save(transaction);
   receivers_.begin_save(transaction);
   outcomes_.begin_save(transaction);
   memos_.begin_save(transaction);
-  breaks_.begin_save(transaction);
   return transaction;
 }
 
@@ -141,7 +136,6 @@ void Term::on_committed(LocalTime now) {
   receivers_.end_save();
   outcomes_.end_save();
   memos_.end_save();
-  breaks_.end_save();
   show_.end_save(now);
 }
 

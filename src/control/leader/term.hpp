@@ -6,7 +6,6 @@
 #include <string>
 #include <vector>
 
-#include "control/leader/break_log.hpp"
 #include "control/leader/memos.hpp"
 #include "control/leader/requests.hpp"
 
@@ -27,7 +26,6 @@ class Term final : private ShowHost {
   const RequestLog& log() const { return outcomes_.log(); }
   const Outcomes& outcomes() const { return outcomes_; }
   Memos& memos() { return memos_; }
-  BreakLog& breaks() { return breaks_; }
   Ticket ticket() const { return outcomes_.ticket(); }
   Leadership leadership() const;
   std::vector<std::string> unheard_keepers() const {
@@ -65,7 +63,6 @@ class Term final : private ShowHost {
   Receivers receivers_;
   Requests requests_;
   Memos memos_;
-  BreakLog breaks_;
 
   std::optional<LocalTime> commit_began_;
   LocalTime retry_at_;

@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "base/result.hpp"
-#include "control/leader/break_record.hpp"
 #include "control/plant.hpp"
 #include "control/show/show_messages.hpp"
 
@@ -41,7 +40,6 @@ struct CompiledShow {
   media::LatencyChange latency_change{};
   wire::Marks marks{};
   std::function<SwitchSettings(NodeId)> switch_settings_of{};  ///< but for the version
-  std::function<std::vector<NodeLayout>()> layout{};           ///< in order of uid
   /// It was stored in another kind of run than this controller's, such as a rehearsal. See ShowCompiler::settle.
   bool is_from_elsewhere = false;
   bool reuses_a_name = false;  ///< the apply that made it gave a name to another thing than had it before

@@ -8,7 +8,6 @@ namespace corvane::control {
 namespace {
 
 constexpr char kGapsKey[] = "gaps";
-constexpr char kObservationsKey[] = "observations";
 /// A gap that no controller has taken in this time is saved, so that a power cut does not take it out of the show's
 /// log.
 constexpr Duration kSaveGapsAfter = 250ms;
@@ -140,13 +139,9 @@ void HealthReporter::load(const Contents& disk) {
   const std::optional<SavedGaps> gaps = saved == disk.end() ? std::nullopt : from_stored<SavedGaps>(saved->second);
   disk_has_gaps_ = gaps && gaps->receiver == node_;
   if (disk_has_gaps_) incidents.restore(gaps->gaps);
-  if (const auto observations = disk.find(kObservationsKey); observations != disk.end())
-    loaded_observations_ = from_stored<SavedObservations>(observations->second);
 }
 
 void HealthReporter::begin_save(Transaction& transaction, LocalTime now) {
-  if (const auto saved = std::exchange(unsaved_observations_, {}))
-    transaction[kObservationsKey] = saved->all.empty() ? std::nullopt : std::optional(to_stored(*saved));
   if (now < save_gaps_at_) return;
   const SavedGaps saved{node_, incidents.gaps()};
   transaction[kGapsKey] = saved.gaps.empty() ? std::nullopt : std::optional(to_stored(saved));

@@ -3,7 +3,6 @@
 
 #include <map>
 #include <optional>
-#include <utility>
 #include <vector>
 
 #include "control/table/incident_log.hpp"
@@ -46,9 +45,7 @@ class HealthReporter {
   bool was_regular(LocalTime now) const;
 
   void load(const Contents& disk);
-  std::optional<SavedObservations> take_saved_observations() { return std::exchange(loaded_observations_, {}); }
-  void save_observations(const SavedObservations& saved) { unsaved_observations_ = saved; }
-  LocalTime save_due() const { return unsaved_observations_ ? LocalTime{} : save_gaps_at_; }
+  LocalTime save_due() const { return save_gaps_at_; }
   void begin_save(Transaction& transaction, LocalTime now);
   void end_save(bool succeeded);
 
@@ -76,9 +73,6 @@ class HealthReporter {
   bool are_gaps_taken_ = false;  ///< a Poll has just taken all that it had told, and later pieces have come meanwhile
   std::optional<LocalTime> next_health_;
   LocalTime last_report_;
-
-  std::optional<SavedObservations> loaded_observations_;
-  std::optional<SavedObservations> unsaved_observations_;
 
   std::uint64_t gaps_revision_ = 0;  ///< the log's, when it was last looked at
   bool disk_has_gaps_ = false;       ///< or may have

@@ -89,12 +89,6 @@ class RouteClient {
   /// What its next report will say.
   Status& status() { return health_.status(); }
 
-  std::optional<SavedObservations> take_saved_observations() { return health_.take_saved_observations(); }
-  void save_observations(const SavedObservations& saved) {
-    health_.save_observations(saved);
-    stirred_ = true;
-  }
-
   IncidentLog& logbook() { return health_.incidents; }
   /// The logbook has news that should not wait for the next regular status.
   void hurry() {

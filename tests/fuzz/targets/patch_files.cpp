@@ -1,12 +1,10 @@
 // Patch sheets and backups. What is read is the same when written and read again.
 #include <xxhash.h>
 
-#include "control/codec.hpp"
 #include "fuzz/target.hpp"
 #include "patch_files/backup_file.hpp"
 #include "patch_files/restore.hpp"
 #include "patch_files/sheet_patch.hpp"
-#include "report/report.hpp"
 #include "show/load.hpp"
 
 namespace corvane::fuzz {
@@ -66,22 +64,6 @@ Inputs backups() {
   return {blob_of(file), blob_of(file.substr(file.find('\n') + 1))};
 }
 
-/// A backup's log of breaks, which is then reported as the controller would report it.
-void feed_breaks(Bytes input) {
-  const std::optional<control::BreakArchive> archive = control::decode<control::BreakArchive>(input);
-  if (!archive || !archive->makes_sense()) return;
-  const report::Account account(*archive);
-  for (const report::Entry& entry : make_report(account, {.listened = 1h}, {}).entries)
-    CORVANE_ASSERT(!entry.summary.empty());
-  CORVANE_ASSERT(report::lacking(*archive, *archive).all.lives.empty());
-}
-
-Inputs break_logs() {
-  const Backup backup = read_backup(text_of(read_file(CORVANE_SOURCE_DIR "/tests/samples/breaks/room.backup"))).value();
-  return {control::encode(backup.breaks.value())};
-}
-
-const Enlist kBreaks("breaks", {feed_breaks, break_logs});
 const Enlist kSheet("sheet", {feed_sheet, sheets});
 const Enlist kBackup("backup", {feed_backup, backups});
 

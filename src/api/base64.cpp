@@ -1,8 +1,8 @@
-#include "base/base64.hpp"
+#include "api/base64.hpp"
 
 #include <sodium.h>
 
-namespace corvane {
+namespace corvane::api {
 
 constexpr int kVariant = sodium_base64_VARIANT_ORIGINAL;
 
@@ -24,4 +24,4 @@ std::optional<std::string> from_base64(std::string_view text) {
   return bytes;
 }
 
-}  // namespace corvane
+}  // namespace corvane::api
