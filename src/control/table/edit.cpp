@@ -156,7 +156,7 @@ EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs) {
   std::vector<bool> left_out(outputs.size());
   for (auto& [index, output] : spared) {
     left_out[index] = differs(outputs[index], output);
-    outputs[index] = std::move(output);
+    outputs[index] = output;
     result.set[index] = result.sourced[index] = false;
   }
   result.left_out = describe_locked(spans_of(left_out));
