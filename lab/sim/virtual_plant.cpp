@@ -5,6 +5,7 @@
 
 #include "assembly/assemble.hpp"
 #include "physics/draws.hpp"
+#include "physics/feed_tones.hpp"
 #include "show/budget.hpp"
 #include "show/latency.hpp"
 #include "show/tree.hpp"
@@ -225,7 +226,8 @@ void VirtualPlant::power_on(NodeId node, const physics::PowerUp& power_up) {
   chassis.ports().offer_from(now_, now_);
   if (show_.nodes[node].role == show::Role::device) chassis.witness_arrivals();
   control::ControllerApi* desk = nullptr;
-  if (show_.nodes[node].role == show::Role::wall_socket) {
+  const auto comes_in_here = [&](const show::Stream& stream) { return physics::socket_of_feed(show_, stream) == node; };
+  if (std::ranges::any_of(show_.streams, comes_in_here)) {
     chassis.seat(std::make_unique<FeedSender>(show_, node, chassis.platform(), chassis.ports()));
     return plug_in(berth);
   }

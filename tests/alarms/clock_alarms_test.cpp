@@ -40,7 +40,7 @@ TEST(ACoarseClockThatSlews, HasTheWrongTimeOnlyIfItsEstimateIsBetterThanTheWayTh
 }
 
 TEST(AClockBehindATrunk, IsWellUntilItsBoundTakesAQuarterOfTheLatency) {
-  show::Show show = show::load_show("shows/club.toml").value();
+  show::Show show = show::load_show(CORVANE_SOURCE_DIR "/shows/club.toml").value();
   show.latency = 100ms;
   const NodeId leader = show::find_node(show, "gm-main").value();
   const auto notes_if_well = [&](std::uint16_t steps, Duration bound, std::chrono::seconds slew_left = 0s) {
