@@ -48,7 +48,18 @@ The aim was 500 fresh nights with no gap missing, no cause wrong and nine in ten
 | 300 fresh nights from 772002000 | 0 of 22,566, with 6,401 excused as lost with a power cut, a disk or the store | 47, in 17 nights | 3,781 of 4,267 (88.6%) | 2,170 of 2,656 (81.7%) |
 
 Most of the unknown are senders that lost power before they could tell. One rule, on another version of the show, was changed after that sweep,
-and a later one still has wrong causes: 772003002, 772003030, 772003037, 772003038, 772003055, 772003060, 772003063 and 772003124.
+and a later one, of under 500 nights, had 27 that failed. None is traced. Their seeds are 772003000 and these:
+
+| Failure | Seeds |
+|---|---|
+| wrongly "started with another version" | 37, 38, 60, 112, 290, 370, 403, 406 |
+| wrongly "sender restarted" | 2, 30, 148, 296, 448 |
+| wrongly "both cables lost packets" | 124, 285, 338, 368, 465 |
+| other wrong causes | 55, 63, 153, 394, 402 |
+| a gap or a restart is missing | 140, 144, 156 |
+| `keep`, on labels. **It may not be the report's fault** | 97 |
+
+Of the six finds of [its tester](breaking-the-report.md), the fifth is open, and the fourth is mended only in its wording.
 The checker was not eased for them, so such nights fail on the promise `gaps`.
 
 Not measured: the cost at 600 devices, and nights with feeds.
