@@ -240,6 +240,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [test-changes-words-2](test-changes-words-2.md) | Changes to tests of requests and last words, as another reader judged them |
 | [third-reading-routes](third-reading-routes.md) | A third reading of the fixes to routes, media and the checker |
 | [third-reading-timing](third-reading-timing.md) | A third reading of the latest timing fixes |
+| [breaking-feeds](breaking-feeds.md) | An independent test of feeds from another clock, and a second reading of three narrowed allowances of the checker |
 | [breaking-stock-peers-cards-and-feeds](breaking-stock-peers-cards-and-feeds.md) | An independent test of stock peers, cards, feed clocks and cameras |
 | [breaking-the-report](breaking-the-report.md) | An independent test of the report of breaks |
 | [breaking-the-switch](breaking-the-switch.md) | An independent test of the switch, memory ports, trunks and the installed rehearsal |

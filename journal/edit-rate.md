@@ -90,3 +90,9 @@ To send waiting edits first would have needed no format, but would have left the
 | A device's log written over zeros, in place of appended | 0.10 ms a sync against 0.20, and a torn write would have looked like damage |
 | Telling the keepers every 20 ms, in place of 2 | They would then hear after the acknowledgement |
 | A longer journal for SQLite | The store must stay in proportion to what it holds |
+
+## What the changes did to older tests
+
+- The `late` nights 580000691 and 720001745 now pass, and left the list. Why was not traced, so it may be chance.
+- An `older` disk loses a random number of its records, and a device now writes fewer. So two tests drew other tables. One then had no wrong route to catch, and now has one whichever table returns. The other had a stream's name written in.
+- The probe of blocking calls now lets a controller wait for its own long work. It does not see the calls of that thread.

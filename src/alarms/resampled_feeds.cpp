@@ -46,6 +46,20 @@ bool describe_one_leg(const Scene& scene, const show::Stream& stream, Leg lackin
   return true;
 }
 
+Alarm second_sender_on(const Scene& scene, const show::Stream& stream) {
+  Alarm alarm{.key = "feed rival " + stream.name,
+              .cause = Cause::duplicate,
+              .title = "A second sender is on the feed of " + stream.name,
+              .nodes = {stream.sender}};
+  for (const Trace& trace : scene.traces) {
+    if (trace.stream == stream.media.id) add_victim(alarm, trace);
+  }
+  alarm.severity = alarm.routes == 0 ? Severity::warning : Severity::unprotected;
+  alarm.effect = "Only one is played, and it may be the wrong one. A restart of either end can change which.";
+  alarm.advice = "Switch the other sender off, or name the right one in an `a=source-filter` line of the SDP.";
+  return alarm;
+}
+
 }  // namespace
 
 const media::FeedStatus* status_of_feed(const show::Show& show, const Hearsay& hearsay, StreamId stream) {
@@ -68,6 +82,7 @@ void mark_feeds(const show::Show& show, const Hearsay& hearsay, std::span<Trace>
 void find_resampled_feed_trouble(const Scene& scene, std::vector<Alarm>& alarms) {
   for (const show::Stream& stream : scene.show.streams) {
     const media::FeedStatus* status = status_of_feed(scene.show, scene.hearsay, stream.media.id);
+    if (status && !stream.removed && status->has_rival) alarms.push_back(second_sender_on(scene, stream));
     if (!status || stream.removed || (plays_whole(*status) && status->is_whole.red == status->is_whole.blue)) continue;
     Alarm alarm{.key = "feed " + stream.name,
                 .cause = Cause::input,

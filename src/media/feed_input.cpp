@@ -10,6 +10,9 @@ constexpr std::uint16_t kMostMissed = 100;
 
 constexpr Duration kMisfitLasts = 500ms;
 
+/// A sender that restarts, or a spare that takes its place, is refused for less.
+constexpr Duration kRivalAfter = 2500ms;
+
 }  // namespace
 
 FeedInput::FeedInput(const FeedSource& source, FeedBufferRange range)
@@ -46,6 +49,7 @@ bool FeedInput::take(Leg leg, const wire::Datagram& datagram, LocalTime arrived,
       sources_.takes({leg, packet->source, key, packet->payload, arrived, 0, packet->sequence}, arrivals_);
   if (packet->frames == 0) misfit_heard_ = clock.now();
   if (!is_of_sender) {
+    if (packet->frames > 0) note_rival(clock.now());
     if (kept_[port_of(leg)].source.get() == key_of(packet->source) && packet->frames > 0)
       kept_[port_of(leg)].source.set(0);
     return false;
@@ -64,6 +68,11 @@ bool FeedInput::take(Leg leg, const wire::Datagram& datagram, LocalTime arrived,
   }
   kept.source.set(is_kept ? key_of(packet->source) : 0);
   return true;
+}
+
+void FeedInput::note_rival(ShowTime now) {
+  if (!rival_heard_ || now - *rival_heard_ >= kMisfitLasts) rival_since_ = now;
+  rival_heard_ = now;
 }
 
 /// A packet must last until the next one's timestamp. Other channels or bits than the SDP's would be loud noise.
@@ -93,6 +102,7 @@ void FeedInput::advance(ShowTime now) {
   FeedStatus status = tracker_.status(now);
   if (status.state == FeedState::absent && misfit_heard_ && now - *misfit_heard_ < kMisfitLasts)
     status.state = FeedState::wrong_format;
+  status.has_rival = rival_heard_ && now - *rival_heard_ < kMisfitLasts && *rival_heard_ - rival_since_ >= kRivalAfter;
   status_.publish(status);
 }
 

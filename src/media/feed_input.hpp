@@ -64,6 +64,7 @@ class FeedInput {
   };
 
   std::optional<Packet> open(Leg leg, const wire::Datagram& datagram) const;
+  void note_rival(ShowTime now);
   bool bears_out_format(Leg leg, const Packet& packet);
   static std::uint64_t key_of(SourceFilter::Source source) {
     return std::uint64_t{source.address.bits} << 32 | source.ssrc;
@@ -84,6 +85,8 @@ class FeedInput {
   PerLeg<std::optional<Packet>> last_;  ///< their payloads are gone
   PerLeg<bool> has_right_format_{};
   std::optional<ShowTime> misfit_heard_;
+  std::optional<ShowTime> rival_heard_;
+  ShowTime rival_since_;  ///< with no pause as long as a misfit lasts
 };
 
 }  // namespace corvane::media

@@ -69,6 +69,7 @@ struct FeedStatus {
   Duration drift{};         ///< how much its clock loses in each second
   Duration buffer{};        ///< in use. Zero unless it is playing
   PerLeg<bool> is_whole{};  ///< of late, that leg has brought at least 99% of it within the buffer
+  bool has_rival = false;   ///< another sender's packets have been refused for some seconds, and still are
 };
 
 }  // namespace corvane::media

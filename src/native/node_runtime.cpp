@@ -161,12 +161,12 @@ Result<> NodeRuntime::run(const StopCheck& stop) {
 }
 
 void NodeRuntime::run_control(const StopCheck& stop) {
-  os::wake_promptly();
   if (options_.probe != nullptr) options_.probe->place_thread(0);
   if (services_ != nullptr) {
     long_work_.emplace(network_.control_wake());
     api_->run_long_work_with(std::bind_front(&NodeRuntime::run_long_work, this));
   }
+  os::wake_promptly();
   while (!stop()) {
     const LocalTime now = clock_.now();
     network_.wait(witness_.now() + (std::min(wake_, now + (rests_ ? kControlRest : kLongestSleep)) - now),

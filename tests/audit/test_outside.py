@@ -109,7 +109,7 @@ def test_the_last_packets_before_a_power_cut_are_withheld_only_if_those_before_t
     life.said["gap"] += [[*gap[:4], gap[4] - 1, "no-table"], [*gap[:3], gap[3] + gap[4] - 1, 1, last_cause]]
     judge_sound(run)
     missed = [found.split(" from")[0] for found in run.violations["play"]]
-    assert missed == ["wedge-4:1 (guitars) misses 4 owed packets"] * (last_cause == "lost")
+    assert missed == [f"wedge-4:1 ({run.streams[gap[2]]['name']}) misses 4 owed packets"] * (last_cause == "lost")
 
 
 def test_the_checker_finds_a_door_whose_record_is_not_what_clients_sent(night):

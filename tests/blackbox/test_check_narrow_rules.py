@@ -137,7 +137,7 @@ def test_a_rack_that_starts_owes_its_level_from_its_first_sound(tmp_path, disk):
 
 def test_an_old_disk_may_not_sound_where_a_keeper_could_have_warned_it(tmp_path):
     away = [cut(6, 5, keeper, "control") for keeper in ("gm", "desk", "wedge")]
-    patches = add(2, "click"), add(3, "dj"), add(4, "mix"), add(5, "click")
+    patches = add(2, "click"), add(3, "mix"), add(4, "click"), add(5, "dj")  # whichever older table returns, it lacks dj
     forged = night(tmp_path, *patches, off(6.5, 4.5, "control"), *away, off(6, 0.5, "amp", ', disk = "older"'))
     cuts = forged.find("conductor", "link-fault")
     forged.remove("conductor", cuts + [each for each in forged.find("conductor", "fault-ended") if each[2] in {it[2] for it in cuts}])

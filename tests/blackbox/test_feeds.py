@@ -155,3 +155,25 @@ def test_ffmpeg_is_taken_in_by_unicast_and_by_multicast_which_a_spare_takes_over
     before = recording.seconds()
     hall.pace.wait_for(lambda: recording.measure() or recording.seconds() > before + 2, 30, lambda: plant.ask("status").stdout)
     assert min(recording.sinad_db) > 100
+
+
+def test_a_second_sender_on_a_feeds_group_raises_an_alarm_while_it_sends(hall):
+    write_sines(hall.folder / "music.wav", (997, 401))
+    plant, sdp = Plant(hall), hall.folder / "truck.sdp"
+    plant.start()
+    looped = ("ffmpeg", "-nostdin", "-re", "-stream_loop", "-1", "-i", hall.folder / "music.wav", "-c:a", "pcm_s24be")
+    to_group = ("-f", "rtp", "rtp://239.69.0.2:5004")
+    plant.guest.start(*looped, "-sdp_file", sdp, *to_group)
+    hall.pace.wait_for(lambda: sdp.exists() and "a=rtpmap" in sdp.read_text(), 30)
+    assert plant.ask("stream", "add", "truck", "--from", "box", "--sdp", sdp).returncode == 0
+    plant.patch("truck", "amp:1", outcome="acknowledged")
+
+    def status():
+        return plant.ask("status").stdout
+
+    alarm = "A second sender is on the feed of truck"
+    assert alarm not in status()
+    second = plant.guest.start(*looped, *to_group)
+    hall.pace.wait_for(lambda: alarm in status(), 30, status)
+    second.process.kill()
+    hall.pace.wait_for(lambda: alarm not in status(), 30, status)

@@ -42,6 +42,10 @@ class Site:
         operation, value = self.arguments[1] & 0x7F, self.arguments[2]
         return operation != FUTEX_WAKE and (operation, value) != (FUTEX_WAIT, CONTENDED_MUTEX)
 
+    def awaits_own_work(self):
+        """A controller hands a long computation to a thread, and sleeps until that ends or a mute comes."""
+        return self.call == "futex" and re.match(r".*WakeEvent::sleep_until.*\n.*LongWork::run", "\n".join(self.stack)) is not None
+
     def __str__(self):
         return "\n    ".join([f"{self.node}: {self.call} {self.count} times, in", *self.stack])
 
@@ -59,7 +63,7 @@ class Rules:
         if self.for_devices and site.command == "device":
             return self.for_devices.allow(site)
         if self.may_allocate is None or site.command == "controller":
-            return not site.blocks() or self.is_listed(site)
+            return not site.blocks() or self.is_listed(site) or site.awaits_own_work()
         if site.call in ("allocate", "brk"):
             return site.is_under(self.may_allocate) and not site.is_under(MEDIA)
         is_wake = site.call == "futex" and site.arguments[1] & 0x7F == FUTEX_WAKE
