@@ -160,7 +160,7 @@ def test_ffmpeg_is_taken_in_by_unicast_and_by_multicast_which_a_spare_takes_over
 def test_a_second_sender_on_a_feeds_group_raises_an_alarm_while_it_sends(hall):
     write_sines(hall.folder / "music.wav", (997, 401))
     plant, sdp = Plant(hall), hall.folder / "truck.sdp"
-    plant.start()
+    plant.start(keeps_disks=True)
     looped = ("ffmpeg", "-nostdin", "-re", "-stream_loop", "-1", "-i", hall.folder / "music.wav", "-c:a", "pcm_s24be")
     to_group = ("-f", "rtp", "rtp://239.69.0.2:5004")
     plant.guest.start(*looped, "-sdp_file", sdp, *to_group)
