@@ -96,7 +96,7 @@ Each bug has a page in [bugs/](bugs/README.md).
 | [switch-process](switch-process.md) | The sim's switch as a process of the product, behind two seams. What a flooding host may cost the others. |
 | [native-at-size](native-at-size.md) | 600 installed devices on one machine: unicast delay requests, and rounds of serving. They play a quiet night, and not a changeover. |
 | [library](library.md) | libcorvane, takes and playback all go by show time, and never run on a lane. |
-| [installed-festival](installed-festival.md) | Every quiet run of the 600 installed nodes, from a collapse at 100 ms to two bad nights of three at 30 ms. |
+| [installed-festival](installed-festival.md) | Every quiet run of the 600 installed nodes, from a collapse at 100 ms to three bad nights of three at 30 ms, and two at 15. |
 | [installed-rehearsal](installed-rehearsal.md) | The installed nodes on our switch, with the rig's stand-ins. Booting 600 racks on one machine was the first bottleneck. |
 | [where-the-time-goes](where-the-time-goes.md) | The installed festival by phase, stage, thread and core, beside its limit. |
 | [installed-tail](installed-tail.md) | Who was late in the installed festival, and the priorities, places and wake-ups that were changed. Longer rests lost. |
