@@ -77,6 +77,10 @@ Another 400 mixed nights from 769000000 tried changes before they landed. One wa
 
 **No build has yet had the whole sweep without a wrong night.** About one mixed night in 1,100 was wrong, each for another reason but for one pair, so expect more.
 
+With the faster edits, the feeds and the narrowed checker, `e91b09f9` ran 400 mixed nights, 440 plain and 20 with two stores, from among the seeds after 766000000. None was late, and **766000480 is wrong, and open**.
+Request 18 was armed for 4.3 s, and its rack was off from 3.3 to 5.0 s. The rack fired it on its return, and then took eight later edits at once. The outcome was `superseded`, for which the checker finds no cause.
+Whether those edits touch its outputs is not yet looked at. `cafc9241` does the same, so the faster edits did not cause it. 771002048, with a feed, is late: a scene waits for a rack that has not been heard.
+
 ## The nights that cost only time
 
 The first three digits of a seed give its options in the table above. We have mended none of these.
