@@ -4,7 +4,7 @@
  * 48 kHz samples of show time. What is sent for sample N is on every receiver's outputs at N plus its latency and delay.
  *
  * Any thread may make any call, but only one at a time may use the same stream or output. "Safe in real time" means
- * that a call never waits, locks or allocates. docs/library.md has more, and examples/ has two whole programs. */
+ * that a call never waits, locks or allocates. docs/reference/library.md has more, and examples/ has two programs. */
 #ifndef CORVANE_H
 #define CORVANE_H
 

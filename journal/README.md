@@ -1,7 +1,7 @@
 # The journal
 
 One file for each key decision: the problem and how we knew, the options with their numbers, the choice, and the wrong
-guesses. A figure here is of the code as it then was. [docs/](../docs/architecture.md) describes it as it is now.
+guesses. A figure here is of the code as it then was. [docs/](../docs/design/architecture.md) describes it as it is now.
 Each bug has a page in [bugs/](bugs/README.md).
 
 ## Time

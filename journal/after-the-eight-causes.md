@@ -5,7 +5,7 @@ All of this is model-labelled. The runs shared 32 cores with builds and tests.
 ## Fresh nights
 
 The aim was 5,000 mixed nights, 5,000 plain ones and 500 with two stores. A mixed night took about 10 s of a crowded core, and time ran out.
-They ran at `491967ed`, each once, in batches of 25. [The table](../docs/promises.md#known-failures) counts the batches that ended, and every failure, also in a batch that was stopped.
+They ran at `491967ed`, each once, in batches of 25. [The table](../docs/reference/promises.md#known-failures) counts the batches that ended, and every failure, also in a batch that was stopped.
 The table before it had 1 failure in 10,000 plain nights from 552000000, and 7 in 1,000 mixed ones from 582000000.
 
 | Seed | Sorted as | On `a2dd138d` |

@@ -128,7 +128,7 @@ These were tried with short scripts, which are not kept. They compare two record
 | A real show's evidence calls nothing `held` that it cannot judge | show-evidence.md | `corvane check` on the disks of the first of those | Held. It listed all four kills as holes |
 | One file makes a playing rack, with no root, and it plays after a power cut with no controller | services.md | the units' command line, user and capabilities, without systemd, on the first and last builds | Held, with no sound card. Findings 13 and 14 |
 
-AMWA's suites, at `7b10126`, failed nothing new: [interop.md](../docs/interop.md#nmos). IS-05-01 was run twice. The reader had set the first run's
+AMWA's suites, at `7b10126`, failed nothing new: [interop.md](../docs/manual/interop.md#nmos). IS-05-01 was run twice. The reader had set the first run's
 show time up to half a second from the tool's clock, and it gave three warnings. The second gave two.
 
 ### Findings
@@ -140,7 +140,7 @@ show time up to half a second from the tool's clock, and it gave three warnings.
 | 6 | | Mended: an amplifier whose control traffic was cut changed on the same sample. See 11 |
 | 9 | | Mended: on native nodes the amplifier played none of the wrong stream. It is silent, and logs why |
 | 10 | | Mended: an alarm names the receiver. `status` still says FAILING for about 5 s, while that alarm clears |
-| 11 | A receiver and its sender both miss a change of latency, and it echoes against the others: for 16 to 149 ms in those three nights, and for 2.5 s after a false `--switched-off`. At first `echo_s` was 0 | **Open**, as a [stated limit](../docs/live-show.md#limits). `echo_s` counts it now, but `align` is `held` |
+| 11 | A receiver and its sender both miss a change of latency, and it echoes against the others: for 16 to 149 ms in those three nights, and for 2.5 s after a false `--switched-off`. At first `echo_s` was 0 | **Open**, as a [stated limit](../docs/design/live-show.md#limits). `echo_s` counts it now, but `align` is `held` |
 | 12 | The latency is lengthened while a receiver is cut off, with `--switched-off`. At the repair it lost one owed packet, which broke `play` in 4 of 100 nights | Those four pass. But **open**: in 20 of 100 fresh nights it is out of step for 1 ms. In the three nights examined it plays its first packet at the old latency, and then pauses for the difference |
 | 13 | services.md gave a `corvane status` that could not be run, and the plain command did not find a native controller | Mended |
 | 14 | show-evidence.md copied a folder that the units do not use. Copying the right one would have taken the node's keys too | Mended in the text. The new command was not run |

@@ -80,7 +80,7 @@ not start. Their halves came from commits with different route code, which is th
 | all, with the usher | 24 | 143423656 | **`play`, `rejoin`** | 12.2 / 145 / 185 | 9.2 | 16.2 |
 | and more seats for switches | 24 | 3098674559 | **`play`** | 10.6 / 120 / 154 | 50.4 | 15.5 |
 
-On an EPYC machine to itself they then held four times in four ([docs/benchmarks.md](../docs/benchmarks.md)).
+On an EPYC machine to itself they then held four times in four ([docs/benchmarks.md](../docs/lab/benchmarks.md)).
 
 In a profile the switches' cores were 80% full and the hosts' nearer 60%, so a switch's packet over sockets is now reckoned
 at 0.65 µs and not 0.4. One run does not prove that. The last two first broke 1.4 s in, as media began, which has not been traced.

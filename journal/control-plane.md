@@ -1,8 +1,8 @@
 # The control plane, rebuilt
 
 The old design's last commit is `c984229`, release 0.1.0, in `src/routing/`. Its pages are [routes](routes.md),
-[last-words](last-words.md) and [retries](retries.md). [docs/routes.md](../docs/routes.md) and
-[docs/live-show.md](../docs/live-show.md) describe the new one.
+[last-words](last-words.md) and [retries](retries.md). [docs/routes.md](../docs/design/routes.md) and
+[docs/live-show.md](../docs/design/live-show.md) describe the new one.
 
 ## The problem
 
@@ -64,7 +64,7 @@ Each now has a test in `tests/control/mailboxes_test.cpp`. The last has been see
 
 ## What an edit costs
 
-[The benchmarks](../docs/benchmarks.md#edits) have the figures to quote. These first runs of `bench/edits` were on a busy machine, so only the large differences mean anything:
+[The benchmarks](../docs/lab/benchmarks.md#edits) have the figures to quote. These first runs of `bench/edits` were on a busy machine, so only the large differences mean anything:
 
 | | 0.1.0 | Now |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Earlier benchmarks
 
-These pages of [docs/benchmarks.md](../docs/benchmarks.md) were overtaken by [rig-tail.md](rig-tail.md) and
+These pages of [docs/benchmarks.md](../docs/lab/benchmarks.md) were overtaken by [rig-tail.md](rig-tail.md) and
 [cold-turns.md](cold-turns.md). They are kept as they were written, so "now" in them is not today.
 
 ## The baseline

@@ -1,7 +1,7 @@
 # The fixes of the fourth check, tried by others
 
 Each group of fixes went to a tester who had not written it, for up to half an hour on real processes. A verdict is of the commit that its heading names.
-A name in backticks is what the tester called a find. Each was then mended, and is on a bug's page, or is in [the known issues](../docs/known-issues.md).
+A name in backticks is what the tester called a find. Each was then mended, and is on a bug's page, or is in [the known issues](../docs/reference/known-issues.md).
 
 ## Three late fixes, tested at d2aa8af
 

@@ -1,7 +1,7 @@
 # The fixes of the fifth check, tried by others
 
 Each group of fixes went to a tester who had not written it, for up to half an hour on real processes. A verdict is of the commit that its heading names.
-A name in backticks is what the tester called a find. Each was then mended, and is on a bug's page, or is in [the known issues](../docs/known-issues.md).
+A name in backticks is what the tester called a find. Each was then mended, and is on a bug's page, or is in [the known issues](../docs/reference/known-issues.md).
 The last two groups tried the mends of the earlier groups' finds. On their advice `9831822` was undone. Nobody else has tried the one-line mend of a removed box in `3844d85`.
 
 ## 17beed42

@@ -1,7 +1,7 @@
 # Every failing night of the large swarm, and its cause
 
 The nights ran on successive builds from `f7a7247f`, each fresh seed once. Each failure was traced through its evidence, and where needed through the checker's own model. The causes are model-labelled.
-[promises.md](../docs/promises.md#known-failures) has the counts. Smaller runs with more options found more for their size: 8 of 650 nights failed, against about one in 1,000.
+[promises.md](../docs/reference/promises.md#known-failures) has the counts. Smaller runs with more options found more for their size: 8 of 650 nights failed, against about one in 1,000.
 
 | Seeds | Options |
 |---|---|

@@ -2,7 +2,7 @@
 
 Until now every byte that a node had seen came from another of our nodes, at worst with a bit flipped. Three things were
 tried against that: an intruder in the sim, fuzzers, and a reading of the code as an attacker.
-[tests/fuzz/README.md](../tests/fuzz/README.md) has the run counts, and [docs/security.md](../docs/security.md) the result.
+[tests/fuzz/README.md](../tests/fuzz/README.md) has the run counts, and [docs/security.md](../docs/design/security.md) the result.
 
 ## An intruder on one network
 

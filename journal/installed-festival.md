@@ -23,7 +23,7 @@ These are the runs of all of Stenholt on the installed nodes that had a 32-core 
 | `f5a1b87a`: sessions before founding | ten starts, 30 ms | **All held.** All played 1.5 to 1.9 s after the last process started | |
 | | four starts at 15 ms; at 10 ms | Three held; two held | |
 | `381c59cc` | bad-night, 30 ms | [Two of three held](#at-381c59cc) | 11 + 3.6 |
-| `4dee23fa` | bad-night, 30 ms | [**All three held**](../docs/benchmarks.md#the-installed-festival) | 9.9 + 3.7 |
+| `4dee23fa` | bad-night, 30 ms | [**All three held**](../docs/lab/benchmarks.md#the-installed-festival) | 9.9 + 3.7 |
 | | bad-night, 15 ms | [Two of three held](#at-4dee23fa) | 11.3 to 14.1 + 3.9 to 4.4 |
 
 The club held one bad night at 6 ms, at `0a91343d`.
@@ -66,7 +66,7 @@ Stenholt took about 24 cores and 5.1 GiB. Both finished runs had stalls of 48 ms
 
 ## At `4dee23fa`
 
-[The benchmarks](../docs/benchmarks.md#the-installed-festival) have the nine runs. Each round ran the rig, then the installed nodes at 30 ms, then at 15.
+[The benchmarks](../docs/lab/benchmarks.md#the-installed-festival) have the nine runs. Each round ran the rig, then the installed nodes at 30 ms, then at 15.
 
 - **The night that broke at 15 ms** lost 5.6% of its packets, at 39.4 to 40.5, 42.5, 43.3 to 51.8 and 56.0 to 58.9 s. It had 3,707 violations of `play`,
   one of `election` and 24 of `status`. The first of both the latter was `tower-2-amp-17`, at 45.3 s. Memory more than doubled.

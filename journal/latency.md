@@ -4,7 +4,7 @@
 
 Physics needs just over 3 ms: 1 to fill a packet, 2 of skew, and the cables. The sim shows that (3.11 ms for Stenholt's
 bad night), so all the rest is the rig's: waiting for the next tick, waiting for a core, and the host taking a core away.
-[docs/benchmarks.md](../docs/benchmarks.md) has the final figures, and [cables.md](cables.md) the work on cores.
+[docs/benchmarks.md](../docs/lab/benchmarks.md) has the final figures, and [cables.md](cables.md) the work on cores.
 
 With ticks, a packet can wait 1 ms for its sender to wake, because ticks keep true time and packets show time. It then
 waits up to 250 µs at each of five switches, and up to 1 ms for its receiver. Meanwhile 62 switches wake 4,000 times a second.

@@ -122,7 +122,7 @@ No acknowledged change has been lost or reordered while a copy survived, and no 
 | F13 | A receiver that thawed after 11 s lost packets for 126 ms, where 100 are allowed | `live hall 1` | mended, and not seen again |
 | F16 | A commit that waited for etcd used up a scene's lead, and receivers missed its sample | `restore hall 2` | [mended](last-words.md) |
 | F17 | Behind transparent switches a clock slewed 271 µs onto a wrong time, and said locked. A reader of changed tests found it | `swarm --harsh --replay 179` | [mended](founding.md) |
-| F18 | A swap took effect, unanswered, and its store came back empty. The retry, 196 requests later at that receiver, was `refused`, though a refusal should mean that nothing changed | machines, seed 1 | [mended](retries.md): both disks now remember 4,096 requests at each receiver. Beyond those it is a [limit](../docs/routes.md#limits) |
+| F18 | A swap took effect, unanswered, and its store came back empty. The retry, 196 requests later at that receiver, was `refused`, though a refusal should mean that nothing changed | machines, seed 1 | [mended](retries.md): both disks now remember 4,096 requests at each receiver. Beyond those it is a [limit](../docs/design/routes.md#limits) |
 | F19 | `corvane check` cannot be told that a *machine* came back on old or empty disks, and then breaks `play`, `ack` and `keep` falsely | four machines on one host | mended: a machine's `power-off` takes [`disk`](../docs/lab/machines.md#faults-made-from-outside), and [a test](../tests/blackbox/test_check_machines.py) guards it |
 | F20 | A route may be `started` twice with no stop between, which evidence.md did not say | machines, seed 1 | documented. The sound is right |
 | F21 | Blue carried again 0.61 s after its switches' machine came back, where 0.55 are allowed. Red was frozen, so 96 routes each lost up to about 60 owed packets | machines, seed 3 | [mended](crowded-hosts.md#half-a-second-to-power-up): a returning machine's nodes took 0.6 s to start, and now take 0.12 at most. That night now holds |

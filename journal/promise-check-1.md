@@ -1,6 +1,6 @@
 # Promise check 1
 
-An independent check of commit `3739b6d` against [the list of promises](../docs/promise-list.md). Its author read the documents and ran the
+An independent check of commit `3739b6d` against [the list of promises](../tests/audit/promise-list.md). Its author read the documents and ran the
 binary, and read none of `src/`. [audit.md](../docs/lab/audit.md#the-promise-check) says how it works, and `make promises` runs it again.
 Fixes that came after that commit are not in these results.
 

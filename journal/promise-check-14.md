@@ -7,7 +7,7 @@ Model-labelled. An independent record of clients and sound, aimed at the [faster
 
 | Promise | Tried by | Result |
 |---|---|---|
-| [The list](../docs/promise-list.md): sound, time, routes, scenes, settings and edits of the show | 13 nights on installed nodes, on SQLite and etcd, with 5,049 requests and 231 faults | Held in 12, within L3, L4, L7, L14 and L21. **One had a false `superseded`.** Locked clocks were within 71 ns |
+| [The list](../tests/audit/promise-list.md): sound, time, routes, scenes, settings and edits of the show | 13 nights on installed nodes, on SQLite and etcd, with 5,049 requests and 231 faults | Held in 12, within L3, L4, L7, L14 and L21. **One had a false `superseded`.** Locked clocks were within 71 ns |
 | A mute's answer is true of the sound, beside edits of the show (D140, D141) | `mutes_in_turn`: 40 mutes and unmutes beside 26 to 30 applies of 1,500 racks, with the controller killed four times | Held, before and after the mend |
 | A retry acts once, and a refusal changes nothing (D26, D30) | `mutes_again`: 1,200 copies beside applies | **Broken**, and held after the mend |
 | A packed list outlives the store | `mutes_of_thousands`: a mute for 1,503 racks, of which three ran, through an empty and an old store | Held. The retry reached the rack that had missed it, and undid no later unmute |

@@ -1,6 +1,6 @@
 # Promise check 3
 
-A third check against [the list of promises](../docs/promise-list.md), at commit `ede905e`, by somebody who wrote none of the code. Later fixes are not in it.
+A third check against [the list of promises](../tests/audit/promise-list.md), at commit `ede905e`, by somebody who wrote none of the code. Later fixes are not in it.
 Every node was its own process. Each result rests on what clients sent and got back, and on the recorded outputs. `corvane check` was only a second opinion.
 
 **It found 14 new bugs.** The worst: a show file is acknowledged and its routes never reach a receiver; an acknowledged patch overloads a trunk and silences it;

@@ -1,6 +1,6 @@
 # Promise check 4
 
-A fourth check against [the list of promises](../docs/promise-list.md), at commit `d2aa8af`, by somebody who wrote none of the code. Later fixes are not in it.
+A fourth check against [the list of promises](../tests/audit/promise-list.md), at commit `d2aa8af`, by somebody who wrote none of the code. Later fixes are not in it.
 Every node was its own process. Each result rests on what clients sent and got back, and on the recorded outputs. `corvane check` was only a second opinion.
 
 **It found five new bugs, all small.** In the nights, no acknowledged route was lost to a restart or a lost store, no output played a stream that nobody had asked for, no sample sounded twice,

@@ -1,6 +1,6 @@
 # Promise check 5
 
-A fifth check against [the list of promises](../docs/promise-list.md), at commit `d2047c7`, by somebody who wrote none of the code. Later fixes are not in it.
+A fifth check against [the list of promises](../tests/audit/promise-list.md), at commit `d2047c7`, by somebody who wrote none of the code. Later fixes are not in it.
 Every node was its own process. Each result rests on what clients sent and got back, and on the recorded outputs and clocks. `corvane check` was only a second opinion.
 
 **It found eleven new bugs.** One plays the wrong stream and one is a false lock, and both are rare. Five silence a route that plays under a pending swap, and four are wrong answers with the right sound.

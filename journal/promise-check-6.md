@@ -1,6 +1,6 @@
 # Promise check 6
 
-A sixth check against [the list of promises](../docs/promise-list.md), at commit `80a03d83`, by somebody who wrote none of the code. Later fixes are not in it.
+A sixth check against [the list of promises](../tests/audit/promise-list.md), at commit `80a03d83`, by somebody who wrote none of the code. Later fixes are not in it.
 Every node was its own process. Each result rests on what clients sent and got back, and on the recorded outputs and clocks. `corvane check` was only a second opinion,
 but it gave the first sign of bugs 1, 2 and 5, which the judge passed.
 

@@ -1,6 +1,6 @@
 # Promise check 7
 
-The first check of the rebuilt control plane against [the list of promises](../docs/promise-list.md), by a model that wrote none of the code. Every verdict is model-labelled.
+The first check of the rebuilt control plane against [the list of promises](../tests/audit/promise-list.md), by a model that wrote none of the code. Every verdict is model-labelled.
 Every node was its own process. Results rest on what clients sent and got back, and on the recorded outputs. `corvane check` was a second opinion.
 
 **The first pass, at `54fde4e7`, found five bugs, and one played the wrong sound.** They were mended, and the check was repeated with fresh seeds at `1a0b3468`, `19d17705` and `b6964977`.

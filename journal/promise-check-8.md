@@ -1,6 +1,6 @@
 # Promise check 8
 
-A check of the show day's new requests against [the list of promises](../docs/promise-list.md), by a model that wrote none of the code. Every verdict is model-labelled.
+A check of the show day's new requests against [the list of promises](../tests/audit/promise-list.md), by a model that wrote none of the code. Every verdict is model-labelled.
 Every node was its own process, but for the nights in the sim. Results rest on what clients sent and got back, and on the recorded outputs. `corvane check` was a second opinion.
 
 **It found eight bugs. One played the wrong sound, and one gave a false lock.** Six are mended, and the false lock is mended in part. Two [limits are bugs again](look-alikes.md#checked).

@@ -33,4 +33,4 @@ Four known issues had one shape: a node had to say which of two requests came fi
 ## What it costs
 
 After a lost store, an apply at a rack that was not heard can end `superseded` because of an earlier edit, and that output must be patched again.
-One case is left, in [the limits](../docs/routes.md#limits): the store has lost the armed change too, and two leaders in turn hold the edit without the time.
+One case is left, in [the limits](../docs/design/routes.md#limits): the store has lost the armed change too, and two leaders in turn hold the edit without the time.

@@ -26,7 +26,7 @@ tell the two files apart. Only the last option was built; the others lost on pap
 | **Send the name, and a filter of the sender's other names** | Chosen. The tidied file has `support` as another stream, and the older one does not. It needs no history and no state. |
 
 The filter has 128 bits, because one element of the extension holds 16 bytes and a packet of video has no room for a second. Its
-rate of needless silence, in [the limits](../docs/live-show.md#limits), is arithmetic and was not measured.
+rate of needless silence, in [the limits](../docs/design/live-show.md#limits), is arithmetic and was not measured.
 A stream that has its first name, from a sender that a controller has told, has no extension at all.
 
 What is left cannot be decided by any receiver: both ends have the same name for the uid, and one has never heard of the rename.

@@ -174,4 +174,4 @@ turns awake and the watchers rest, for 300 ms at most. Seven calm clubs ran side
 We had expected the EPYC's gain, and there is next to none. A call costs 1 to 16 ms there and not 0.4, so the kernel's own tick of 4 ms
 probably takes most of a spinning core too. The grid is worse, since each hop waits for it. **The vigil stays off by default**: it is not
 shown to help here, it makes `host_stall_ms` read lower still, and between machines it would starve the tunnels.
-Stenholt with it needed 115 and 96 ms in spells of 85 and 76, and without it 94 in one of 70. [On the EPYC](../docs/benchmarks.md) it showed no gain either.
+Stenholt with it needed 115 and 96 ms in spells of 85 and 76, and without it 94 in one of 70. [On the EPYC](../docs/lab/benchmarks.md) it showed no gain either.

@@ -89,7 +89,7 @@ An amplifier's cost is nearly all in waking. Stenholt at 30 ms on the EPYC, in a
 
 ## What is left
 
-[docs/benchmarks.md](../docs/benchmarks.md) has the runs that followed. Stenholt held 20 ms three times in three, and sockets held four
+[docs/benchmarks.md](../docs/lab/benchmarks.md) has the runs that followed. Stenholt held 20 ms three times in three, and sockets held four
 times in four. At 100 ms two runs in ten broke, while the host withheld more time than it gave. They needed two or three times
 the worst stall. Senders may be part of that, since they still catch up only 8 ms at a turn. Calling one back sooner while it is behind
 has not been tried.

@@ -1,6 +1,6 @@
 # Runs before release 0.1.0
 
-The runs behind the summaries in [docs/benchmarks.md](../docs/benchmarks.md), which describes the machines, and older runs of the swarm and the fuzzers.
+The runs behind the summaries in [docs/benchmarks.md](../docs/lab/benchmarks.md), which describes the machines, and older runs of the swarm and the fuzzers.
 [earlier-benchmarks.md](earlier-benchmarks.md) has those before them.
 
 ## Against the baseline
@@ -44,7 +44,7 @@ The clubs ran three side by side, on five cores each, and today's had `bench/rec
   loss, so that this is when it came is an inference. Had red lost the same frames, that would have been a gap within the latency.
 
 - `bench/receivers` takes the better of two tries. We played 1,185 streams, once only at the second try, and above that its feeders could
-  not keep up. GStreamer played 57 and 52. The crash was the script's: it failed on GStreamer's output when that was not whole packets. That has been mended, and [three runs since](../docs/benchmarks.md#the-latest-runs) finished.
+  not keep up. GStreamer played 57 and 52. The crash was the script's: it failed on GStreamer's output when that was not whole packets. That has been mended, and [three runs since](../docs/lab/benchmarks.md#the-latest-runs) finished.
 
 ## Stenholt at 100 ms
 
@@ -172,7 +172,7 @@ ran nothing else. At `6467a52` **148 passed and 2 failed**, and at `f1a9980` **1
 | `f1a9980` | `kernel` stamps between three machines | 15 | 113 ms | 56 ms |
 | | the crew applies a show | 492 | 100 ms | 5 ms |
 
-The last is not the host's fault. Its file says 4 ms, so on the wall clock the apply also changes the latency, and that [is not done on one sample](../docs/live-show.md#limits).
+The last is not the host's fault. Its file says 4 ms, so on the wall clock the apply also changes the latency, and that [is not done on one sample](../docs/design/live-show.md#limits).
 It broke `gaps`, `align` and `keep` too.
 
 ## The swarm

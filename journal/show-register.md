@@ -8,7 +8,7 @@ nodes ran each, and by what its log remembered, and undid the loser's edits. Two
 ## The design
 
 A version acts only once the store and most keepers hold it, and a node leaves a version only for a descendant. So nothing is ever undone, and what cannot be
-ordered is a fork, which the crew ends. [docs/live-show.md](../docs/live-show.md) has the rules. The model checks the register. These points were outside it:
+ordered is a fork, which the crew ends. [docs/live-show.md](../docs/design/live-show.md) has the rules. The model checks the register. These points were outside it:
 
 | Question | Options | Choice |
 |---|---|---|

@@ -25,4 +25,4 @@ Model-labelled. The reader wrote none of [starting-box](starting-box.md), [takeo
 ## Not tried
 
 Hundreds of racks starting at once, an etcd that has stood by for a laptop, and a stored real show with over 16 voters.
-A split that begins just after a reset is taken can still leave most of the old voters on the [earlier show](../docs/limits.md).
+A split that begins just after a reset is taken can still leave most of the old voters on the [earlier show](../docs/reference/limits.md).

@@ -22,7 +22,7 @@ media engine set from senders' packets, and the failovers of a blank table. A fi
 **A missed swap has no old route.** That deleted `missed_swaps` and the leader's list of arrivals. A rack that missed a swap to a dead sender is silent
 where its neighbours still play the old source. A swap that is already on its disk keeps its old route.
 
-**An old disk asks the keepers.** [The manual](../docs/starting.md) has the rules.
+**An old disk asks the keepers.** [The manual](../docs/design/starting.md) has the rules.
 
 | Question | Options | Chosen, and why |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Review of three changes to the checker
 
-By a reviewer who wrote none of them. The first two nights were played in the sim, and their requests and `started` records were read against [routes](../docs/routes.md). Violations were then planted in their evidence.
+By a reviewer who wrote none of them. The first two nights were played in the sim, and their requests and `started` records were read against [routes](../docs/design/routes.md). Violations were then planted in their evidence.
 
 | Change | Is the sound right? | Planted | Verdict |
 |---|---|---|---|

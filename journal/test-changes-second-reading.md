@@ -4,7 +4,7 @@ By a reader who wrote none of them. All are kept. A plant is a violation put int
 
 | Change | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
-| With over 100 steps open, a change may count as in force up to 100 ms late | It was right, but took minutes | Nearly. With about 175 open, `play` named a late switch 16 ms later than with 20. Switches planted 20, 50 and 110 ms late all broke `ack`. The slack is in [the promises](../docs/promises.md) |
+| With over 100 steps open, a change may count as in force up to 100 ms late | It was right, but took minutes | Nearly. With about 175 open, `play` named a late switch 16 ms later than with 20. Switches planted 20, 50 and 110 ms late all broke `ack`. The slack is in [the promises](../docs/reference/promises.md) |
 | `ack` lets a cue overtake a `together` swap or delay | Yes: it asked for the stream that the cue had replaced | Nearly. Still caught: the old bug's own evidence, a wrong delay, and a delay that never comes beside a cue for another output. **Not caught:** a delay that never comes beside a cue for the same output, since that is what the order of the log would give. One test pins the real order |
 | A moving output has its allowance once, and an ended route keeps its own gaps | Yes: too lax in the first, and a false alarm in the second | Yes. An ended route's report that was dropped, doubled or made up broke `gaps` each time |
 | An unreported gap is `overdue` if its receiver stalled until it was killed | Yes: the host could fail the test of real stamps | No verdict changes. None of 18 unreported gaps was `overdue`: 15 at a running receiver, up to 150 ms before its kill, and 3 well before a stall |

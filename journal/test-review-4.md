@@ -50,4 +50,4 @@ New features (96 kHz, mDNS, the benches) and new unit tests were not run on an o
 
 9601007 is now a test. 7700071 and 9601139 pass, and so do three that left the list with no test of their own: 61240097, 4410034 and 8700661.
 Eight seeds that stayed on the list still fail. The six that were added later were not run. The case stops at its first failure, so it cannot tell when a later seed is mended.
-Each case in `tests/bugs` has its known issue. But the last list of [known issues](../docs/known-issues.md) has no tests, and two of those are wrong answers: a sender's early stop, and a take's late packet.
+Each case in `tests/bugs` has its known issue. But the last list of [known issues](../docs/reference/known-issues.md) has no tests, and two of those are wrong answers: a sender's early stop, and a take's late packet.

@@ -24,7 +24,7 @@ We widened the third, fourth and fifth rules, and each plant then passed. The ch
 
 ## The sim's crew
 
-**Beginning each request with no ticket is less strict, and the old crew was not wrong.** [api.md](../docs/api.md) tells scripts to send the last reply's ticket, as `f7a7247f` did.
+**Beginning each request with no ticket is less strict, and the old crew was not wrong.** [api.md](../docs/reference/api.md) tells scripts to send the last reply's ticket, as `f7a7247f` did.
 The console does so for a change that cannot be undone, since it reads no log first. So does the rig's crew.
 
 Ran with the old crew: `ShowEdits.AnApplyWithNoKeepersLeavesTheTablesAsTheyAre`, `.AnApplyWithNoKeepersTakesNothingOutOfAnArmedChange` and `.AnEmptyStoreFetchesTheShowFromWhicheverNodeAnswers` fail.

@@ -23,12 +23,12 @@ No real desk or etcd was used. `BesideAControllerWithNoStore.*` keeps one run.
 
 **A listing lacked a route near an armed swap (KB43).** Three runs of `sqlite mixed 99011` gave no wrong listing. In the model, an apply removed the old or the new stream from 60 ms before the swap to 20 ms after.
 In all 82 runs, a route that left the list was gone from the rack too. In four, the old stream went within milliseconds of the swap, which found nothing to swap and was `acknowledged`, where an earlier removal makes it `superseded`.
-[The manual](../docs/routes.md#armed-changes) says that a cue acts on whatever its outputs then play. To let every fired cue keep its result made those four play the new stream, after the list had dropped the route.
+[The manual](../docs/design/routes.md#armed-changes) says that a cue acts on whatever its outputs then play. To let every fired cue keep its result made those four play the new stream, after the list had dropped the route.
 That was undone: by reading, a rack that gets the version late would then sound beside silent neighbours.
 
 ## Reproduced, with no fix tried
 
-Each is now in [the known issues](../docs/known-issues.md), with an expected failure.
+Each is now in [the known issues](../docs/reference/known-issues.md), with an expected failure.
 
 | Issue | Shown on | What a fix needs |
 |---|---|---|
@@ -50,7 +50,7 @@ Each is now in [the known issues](../docs/known-issues.md), with an expected fai
 ## Not settled
 
 - **A box's key sets the time (KB61).** The sim's intruder signed with an amplifier's key, on a device's cable and a grandmaster's, with the grandmasters on and off. The rack that was watched never followed it.
-  That intruder is not a whole clock, so this disproves nothing, and [security.md](../docs/security.md#not-defended) stands.
+  That intruder is not a whole clock, so this disproves nothing, and [security.md](../docs/design/security.md#not-defended) stands.
 - **Two builds in one plant.** Independent tests showed those issues, and they were not run again. The suite has no `f7a7247f`.
 - **Native nodes at 100 ms.** The club played `changeover.toml` with seeds 1 to 3, while the host's load rose from 23 to 99 on 32 cores. The first night had 126 avoidable gaps, all reported, though no stall was over 63 ms.
   They lay within 32 ms, and began with packets that a sender never captured. It is not traced further. The others stalled for longer than the latency, and show nothing.
@@ -61,7 +61,7 @@ Each is now in [the known issues](../docs/known-issues.md), with an expected fai
 
 | Row | Why | Pinned by |
 |---|---|---|
-| KB87 | A packet of 0.1.0 looks like a forged one. It is now in [the limits](../docs/limits.md) | `Tags.ASenderWithoutTagsIsSilentUntilItsUpgrade` |
+| KB87 | A packet of 0.1.0 looks like a forged one. It is now in [the limits](../docs/reference/limits.md) | `Tags.ASenderWithoutTagsIsSilentUntilItsUpgrade` |
 | `recall-undoes-a-revert` | The manual says so | `OneTable.ARevertOutlastsARecallOnlyIfItWasOfTheWholeRoute` |
 | `replugged-controller-gives-no-backup` | Another leader may have patched the absent rack | `ALeaderThatMayHaveARival.DoubtsItsListsWhileItIsCutOff` |
 | `accept-cable-signal-kills-a-program` | A library must leave its program's signals alone, and the advice says so | Nothing |

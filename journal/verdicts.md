@@ -1,7 +1,7 @@
 # What became of each bug
 
 Model-labelled. KB numbers are the bugs that the project's records showed at `f7a7247f`. Named cases were found by independent tests of that build, and then of its fixes.
-A mended bug's page names its test. [The known issues](../docs/known-issues.md) describe those that are open.
+A mended bug's page names its test. [The known issues](../docs/reference/known-issues.md) describe those that are open.
 
 | Bug | Verdict | Page, or what was tried |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Bugs
 
 Each page says how the bug showed, its cause, its fix, its test and what the fix cost, in the code as it then was.
-The [known issues](../../docs/known-issues.md) are those that are open, and [the journal](../README.md) has the design decisions.
+The [known issues](../../docs/reference/known-issues.md) are those that are open, and [the journal](../README.md) has the design decisions.
 
 | Bug | What happened |
 |---|---|

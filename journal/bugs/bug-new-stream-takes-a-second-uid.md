@@ -5,7 +5,7 @@
 **Found by.** The swarm.
 
 **Cause.** A stream that is removed and added again gets the second uid of its name. A later file, never applied, renamed it with `was` and gave the name to a new stream. By that file alone the `was` takes the
-first uid, and the new stream the second. Its uid was not its name's, so both ends took it for a renamed stream that had kept its `was`, and compared no [fingerprints](../../docs/live-show.md#identity).
+first uid, and the new stream the second. Its uid was not its name's, so both ends took it for a renamed stream that had kept its `was`, and compared no [fingerprints](../../docs/design/live-show.md#identity).
 
 **Fix.** A node with only a file notes that such a stream has no `was` (`Naming::is_displaced`), and a sender says so in a spare bit beside the name. Fingerprints are then compared, as for any other stream without one.
 

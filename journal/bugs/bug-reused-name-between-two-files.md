@@ -5,7 +5,7 @@
 **Cause.** A file that has `mix` and `support`, and no `was`, can come from two histories. Either `support` was added, or `mix` was renamed `support` and a new `mix` was added.
 An end that had never heard of the rename took the first for granted.
 
-**Fix.** It now takes the file's word only if the two share a [fingerprint](../../docs/live-show.md#identity) of the stream: the sender's
+**Fix.** It now takes the file's word only if the two share a [fingerprint](../../docs/design/live-show.md#identity) of the stream: the sender's
 list of streams, the `wav`, or the routes. A sender that may have missed a rename says its fingerprints as CSRCs, since PipeWire 0.3.65 cannot step over a header extension.
 
 | Fingerprints | Nights of the wrong content | |

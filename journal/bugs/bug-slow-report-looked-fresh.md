@@ -9,6 +9,6 @@
 **Fix.** It is counted from the show time in the report, by the leader's estimate that allows for slow reports. It is never less than before.
 The promise check's allowance of 1.2 s for slow links, which had hidden this, is gone.
 
-**Cost.** A device whose show time is up to 30 s behind the others' seems that much older. [api.md](../../docs/api.md) says when the journey cannot be told.
+**Cost.** A device whose show time is up to 30 s behind the others' seems that much older. [api.md](../../docs/reference/api.md) says when the journey cannot be told.
 
 **Test.** `SlowReports.AreAsOldAsWhatTheySay`.

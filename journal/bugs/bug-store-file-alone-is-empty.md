@@ -6,7 +6,7 @@
 
 **Cause.** SQLite is told not to checkpoint when it closes, so that a corrupt file stays as it was found. Nothing else did it.
 
-**Fix.** A controller that is stopped checks the file, and then moves the journal into it. [api.md](../../docs/api.md) says how to make a backup.
+**Fix.** A controller that is stopped checks the file, and then moves the journal into it. [api.md](../../docs/reference/api.md) says how to make a backup.
 
 **Cost.** A stop reads the store once more. A rehearsal's `disk = "older"` goes back no further than the last clean stop.
 

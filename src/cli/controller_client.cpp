@@ -113,7 +113,7 @@ void ControllerClient::declare_change(CLI::App& options) {
   options.add_option("--who", who_, "For the log, unless a token says; else your user name");
   // The request ends at once on one network, where it would stay pending; the time saved was not measured. Off, because
   // one more fault then silences the route. Use it while a network is down and the crew cannot wait. The journal has no
-  // entry on this choice; the nearest is journal/last-words.md, and docs/routes.md has the rule.
+  // entry on this choice; the nearest is journal/last-words.md, and docs/design/routes.md has the rule.
   options.add_flag("--emergency", emergency_, "Make do with one network: it ends as unprotected, with exit code 3");
 }
 

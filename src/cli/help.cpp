@@ -178,8 +178,8 @@ void add_footers(CLI::App& parent) {
 std::string where_to_read_on() {
   std::error_code unknown;
   const auto share = std::filesystem::read_symlink("/proc/self/exe", unknown).parent_path().parent_path() / "share";
-  if (!exists(share / "corvane", unknown)) return "Begin with docs/guide.md.";
-  return fmt::format("shows/ and scenarios/ are in {0}/corvane. Begin with {0}/doc/corvane/docs/guide.md.",
+  if (!exists(share / "corvane", unknown)) return "Begin with docs/lab/guide.md.";
+  return fmt::format("shows/ and scenarios/ are in {0}/corvane. Begin with {0}/doc/corvane/docs/lab/guide.md.",
                      share.string());
 }
 

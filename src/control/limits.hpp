@@ -1,4 +1,4 @@
-// How much one request may ask for, so that none holds the controller up. docs/routes.md states these.
+// How much one request may ask for, so that none holds the controller up. docs/design/routes.md states these.
 #pragma once
 
 #include <cstddef>

@@ -43,7 +43,7 @@ struct Manifest {
   std::string scenario;
   std::uint64_t seed = 0;
   std::uint32_t machines = 1;
-  show::Show show;                       ///< as run. Only what the checker needs is stored: see docs/evidence.md
+  show::Show show;  ///< as run. Only what the checker needs is stored: see docs/reference/evidence.md
   std::optional<Measurements> measured;  ///< absent until the run has ended
 };
 

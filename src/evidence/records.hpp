@@ -1,4 +1,4 @@
-// Every kind of thing that the evidence can say. docs/evidence.md gives the form that each has on disk.
+// Every kind of thing that the evidence can say. docs/reference/evidence.md gives the form that each has on disk.
 #pragma once
 
 #include <array>

@@ -90,7 +90,7 @@ class Cluster:
     def start(self, name):
         options = {
             "name": name,
-            "pre-vote": "true",  # As docs/api.md requires.
+            "pre-vote": "true",  # As docs/reference/api.md requires.
             "data-dir": self.folder / name,
             "listen-client-urls": url_of(self.clients[name].back),
             "advertise-client-urls": url_of(self.clients[name].front),

@@ -1,4 +1,4 @@
-"""Edits a copy of a real run's evidence, as docs/evidence.md describes it, and has `check` judge the result."""
+"""Edits a copy of a real run's evidence, as docs/reference/evidence.md describes it, and has `check` judge the result."""
 
 import gzip
 import json

@@ -610,7 +610,7 @@ def test_a_long_runs_evidence_is_packed_and_is_judged_the_same_unpacked(tmp_path
 
 
 def test_the_page_of_python_in_the_documentation_agrees(honest, forged):
-    page = re.search(r"```python\n(.*?)```", (REPOSITORY / "docs" / "evidence.md").read_text(), re.S)[1]
+    page = re.search(r"```python\n(.*?)```", (REPOSITORY / "docs" / "reference" / "evidence.md").read_text(), re.S)[1]
 
     def figures(run):
         printed = subprocess.run([sys.executable, "-c", page, run], capture_output=True, text=True, check=True).stdout

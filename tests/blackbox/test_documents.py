@@ -117,7 +117,7 @@ class Reader:
 def test_the_guide_goes_as_it_says_from_an_empty_file_to_the_nights_report(tmp_path):
     reader = Reader(tmp_path)
     try:
-        for language, block in BLOCK.findall((REPOSITORY / "docs" / "guide.md").read_text()):
+        for language, block in BLOCK.findall((REPOSITORY / "docs" / "lab" / "guide.md").read_text()):
             if language == "toml":
                 reader.write(block)
             for step in re.split(r"^\$ ", block, flags=re.M)[1:]:

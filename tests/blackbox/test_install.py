@@ -29,7 +29,7 @@ def assert_complete(prefix, out):
     assert "gc_thresh3 = 32768" in (prefix / "lib" / "sysctl.d" / "60-corvane.conf").read_text()
     for unit in ("device.service", "grandmaster.service", "controller.service", ".service.d/10-common.conf"):
         assert (prefix / "lib" / "systemd" / "system" / f"corvane-{unit}").exists()
-    for document in (documents / "README.md", documents / "docs" / "guide.md", documents / "docs" / "shows.md"):
+    for document in (documents / "README.md", documents / "docs/lab/guide.md", documents / "docs/reference/shows.md"):
         for link in re.findall(r"\]\(([^)#:]+)[#)]", document.read_text()):
             assert (document.parent / link).exists(), link
 

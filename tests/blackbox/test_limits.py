@@ -1,4 +1,4 @@
-"""Each of docs/limits.md's limits, as two runs that a node cannot tell apart and the answer that it gives in both."""
+"""Each of docs/reference/limits.md's limits, as two runs that a node cannot tell apart and the answer that it gives in both."""
 
 import subprocess
 

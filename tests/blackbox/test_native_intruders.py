@@ -1,4 +1,4 @@
-"""The rows of docs/security.md's table about cables, for native nodes on bridges that guard nothing."""
+"""The rows of docs/design/security.md's table about cables, for native nodes on bridges that guard nothing."""
 
 import json
 import sys

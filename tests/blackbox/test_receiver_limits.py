@@ -108,7 +108,7 @@ def test_a_route_that_begins_in_an_outage_reports_it_from_its_first_packets(tmp_
 
 
 def test_only_the_last_11_ms_before_a_power_cut_can_go_unreported(tmp_path):
-    """A limit: see docs/limits.md."""
+    """A limit: see docs/reference/limits.md."""
     latency = 4
     for ms in range(5000, 5010, 3):
         power_cut = f'{{ at = "{ms}ms", do = "power-off", node = "amp" }}'

@@ -1,4 +1,4 @@
-"""Show files past the limits in docs/shows.md. Work is counted in processor time, which a busy host does not use up."""
+"""Show files past the limits in docs/reference/shows.md. Work is counted in processor time, which a busy host does not use up."""
 
 import subprocess
 

@@ -1,4 +1,4 @@
-"""Each bug that is still open has a case here that shows it, and a line in docs/known-issues.md.
+"""Each bug that is still open has a case here that shows it, and a line in docs/reference/known-issues.md.
 
 A case is `NAME/run PROJECT`. Its first comment says what happens and what should. It exits 1 if the bug shows, 0 if the right
 behaviour was seen, and 2 if it could not be set up. When a bug is mended, its test goes with its layer's tests, and its case is deleted.
@@ -99,7 +99,7 @@ def test_the_swarms_night_holds(line, tmp_path):
 
 
 def test_the_known_issues_name_every_open_bug():
-    known_issues = (REPOSITORY / "docs" / "known-issues.md").read_text()
+    known_issues = (REPOSITORY / "docs" / "reference" / "known-issues.md").read_text()
     assert [case for case in [*CASES, NIGHTS.name] if f"`{case}`" not in known_issues] == []
 
 

@@ -177,7 +177,7 @@ TEST_F(ALostStore, RunsNoLateCopyWithoutATicketThoughNoReceiptIsInReach) {
   EXPECT_EQ(playing(1), Feeds{stereo(0, 0)});
 }
 
-/// No copy of its first outcome is left: see docs/limits.md.
+/// No copy of its first outcome is left: see docs/reference/limits.md.
 TEST_F(ALostStore, DoesNotCallARetryRefusedIfItsReceiversDiskIsLostToo) {
   ask(add(0, 4, 6));
   Request patch = request(swap(0, 4, 7));

@@ -165,7 +165,7 @@ TEST_F(Foreign, ASenderThatLagsAndThenDropsItsBacklogIsNotOutOfPlace) {
   EXPECT_EQ(std::ranges::count(bench.stats, true, &RouteStats::out_of_place), 0);
 }
 
-// A limit: see docs/limits.md.
+// A limit: see docs/reference/limits.md.
 TEST_F(ForeignRestart, AMoveThatLooksLikeAnotherDelayPlaysThatMuchOutOfStepUntilItIsAnnounced) {
   send_span(0, 1000, kOffset);
   send_span(1100, 4000, kOffset - 48);

@@ -483,7 +483,7 @@ TEST_F(ShowEdits, NorDoesItIfNoControllerHadTheRenameAndTheRoutesHaveGoneWithIt)
   EXPECT_EQ(ends_playing(run, "amp"), Names{});
 }
 
-// Both ends see just what they see if the file only adds a stream, so that is silent too: see docs/limits.md.
+// Both ends see just what they see if the file only adds a stream, so that is silent too: see docs/reference/limits.md.
 TEST_F(ShowEdits, NorDoesItIfBothEndsMissedTheRenameAndTheFileAddsARoute) {
   write("applied.toml", kRenamed);
   write("tidied.toml", {kTidied[0], {"route = [", R"(route = [{ stream = "mix", to = "wedge" }, )"}});

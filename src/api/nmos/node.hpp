@@ -1,4 +1,5 @@
-// The controller as an NMOS node: the endpoints of IS-04's Node API and IS-05's Connection API. docs/nmos.md has more.
+// The controller as an NMOS node: the endpoints of IS-04's Node API and IS-05's Connection API. docs/reference/nmos.md
+// has more.
 #pragma once
 
 #include "api/nmos/connections.hpp"

@@ -1,4 +1,4 @@
-// How large a show may be. docs/shows.md states the same figures.
+// How large a show may be. docs/reference/shows.md states the same figures.
 #pragma once
 
 #include <cstddef>

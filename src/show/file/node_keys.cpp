@@ -1,4 +1,4 @@
-// A key added here also needs a line in export.cpp and in docs/shows.md.
+// A key added here also needs a line in export.cpp and in docs/reference/shows.md.
 #include "show/file/node_keys.hpp"
 
 #include "media/sample_time.hpp"

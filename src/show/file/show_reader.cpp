@@ -145,7 +145,7 @@ void read_groups(Table& top, Show& show) {
 
 }  // namespace
 
-/// A key added here also needs a line in export.cpp and in docs/shows.md.
+/// A key added here also needs a line in export.cpp and in docs/reference/shows.md.
 void read_settings(Table& top, Show& show) {
   show.name = std::filesystem::path(top.file).stem();
   top.read("name", show.name);

@@ -1,4 +1,4 @@
-"""Two promises of docs/routes.md: a swap keeps its old route until the new stream comes, and a last word stands."""
+"""Two promises of docs/design/routes.md: a swap keeps its old route until the new stream comes, and a last word stands."""
 import itertools
 
 import numpy as np

@@ -1,4 +1,4 @@
-"""One run's evidence, read as docs/evidence.md describes it. Times are true nanoseconds."""
+"""One run's evidence, read as docs/reference/evidence.md describes it. Times are true nanoseconds."""
 import collections
 import dataclasses
 import gzip
