@@ -2,7 +2,7 @@
 
 One file for each key decision: the problem and how we knew, the options with their numbers, the choice, and the wrong
 guesses. A figure here is of the code as it then was. [docs/](../docs/design/architecture.md) describes it as it is now.
-Each bug has a page in [bugs/](bugs/README.md).
+Each bug has a page in [bugs/](bugs/README.md). [detailed-rules/](detailed-rules/README.md) has the protocols' special cases, which the documents leave out.
 
 ## Time
 

@@ -128,7 +128,7 @@ These were tried with short scripts, which are not kept. They compare two record
 | A real show's evidence calls nothing `held` that it cannot judge | show-evidence.md | `corvane check` on the disks of the first of those | Held. It listed all four kills as holes |
 | One file makes a playing rack, with no root, and it plays after a power cut with no controller | services.md | the units' command line, user and capabilities, without systemd, on the first and last builds | Held, with no sound card. Findings 13 and 14 |
 
-AMWA's suites, at `7b10126`, failed nothing new: [interop.md](../docs/manual/interop.md#nmos). IS-05-01 was run twice. The reader had set the first run's
+AMWA's suites, at `7b10126`, failed nothing new: [interop.md](detailed-rules/interop.md#nmos). IS-05-01 was run twice. The reader had set the first run's
 show time up to half a second from the tool's clock, and it gave three warnings. The second gave two.
 
 ### Findings

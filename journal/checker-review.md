@@ -16,7 +16,7 @@ A verdict with no evidence beside it is by reading alone. The reader did not run
    **That narrowing has since been made, as written here.** What remains is the product's: a store that never learnt of a box does not silence it.
 2. **Joined outputs may play one stream at two latencies without limit, if one is marked or the stream is foreign.** `align` allows no such echo after 2 s.
    After a change to 54 ms, the controller was switched off, and a sender and one of its two amplifiers restarted on empty disks. The amplifiers were 50 ms apart
-   for the remaining 12.6 s, and `align` held. `echo_s` counts it, and [the promises](../docs/reference/promises.md#play) say so, but the product is not mended.
+   for the remaining 12.6 s, and `align` held. `echo_s` counts it, and [the promises](../lab/checker/README.md#play) say so, but the product is not mended.
 3. An apply that was never answered counts as lost though no controller died (`was_lost` in `absences.cpp`). It should need such a death between the two applies. **It now does.**
 4. The latency is not judged for up to 1 s before an apply's sample, after any earlier loss of the store (`latency.cpp`). Its seed, 337000010, needs that only while
    a controller's file may be the show. Small, since outputs are still compared with each other.

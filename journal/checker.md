@@ -117,7 +117,7 @@ Seeds 400,001 to 410,000 then failed twice, and exceeded one bound in 2.14 milli
 
 ## Three last alarms
 
-The [outside audit](../docs/lab/audit.md) left these as probably false. Each was traced before anything was changed.
+The [outside audit](../tests/audit/README.md) left these as probably false. Each was traced before anything was changed.
 
 **A packet in a flooded switch that lost power (F25).** Red delayed it by 3.8 ms. On blue the packets around it waited 4.25 ms
 behind two floods, and it had waited 3 ms when the power went. A flood's delay was recorded as a frame left, and this one never did.

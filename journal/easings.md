@@ -22,7 +22,7 @@ Every test that is named here plants a violation. Where the outcome is *tightene
 | 108 | A lost store excuses a change of a last word; with both copies behind, any table may return | **Tightened.** A node's disk must be lost too, and an acknowledgement that is taken back now counts, as does a change across retries. A refusal at the door is not compared, since its contents are not recorded. The second half stays | `test_an_acknowledgement_is_taken_back_...` |
 | 109 | Excuses while a version may lack a thing; an unacknowledged apply may be undone | **Tightened.** An unanswered apply is lost only with its controller, and names are read by the last acknowledged show. The rest stays | `test_an_apply_with_no_answer_...`, `test_a_patch_whose_stream_was_looked_up_...` |
 | 110 | A removed route owes nothing while an end had no time | Stays. `status` judges that wait | |
-| 111, 117 | A route's first and last moments; an output that counts as marked | The first is **tightened**, to 107 ms and 11 ms: see [`gaps`](../docs/reference/promises.md#gaps). The second stays, but no longer hides [K18](bugs/bug-K18-delayed-output-not-muted.md): a device that is set to mute is held to silence | |
+| 111, 117 | A route's first and last moments; an output that counts as marked | The first is **tightened**, to 107 ms and 11 ms: see [`gaps`](../lab/checker/README.md#gaps). The second stays, but no longer hides [K18](bugs/bug-K18-delayed-output-not-muted.md): a device that is set to mute is held to silence | |
 | 112 | 0.5 s to start; 0.5 or 3 s to relearn; hindered joins; a whole latency before a death | **Tightened** in the sim, to 0.35 s, 0.3 s, and 4 ms of sound before a death. At 0.2 s for the first two, 6 harsh nights of 120 failed, by up to 55 packets. The rest stays | `test_a_device_has_350_ms_...`, `test_a_switch_that_has_rebooted_...`, `test_a_packet_that_had_arrived_...` |
 | 113 | Gaps between two times, with 1 s more; a slewing output's lag | The lag was closed earlier: any breaks `play`. The 1 s stays, within the promise's 2 s: the two ends take 675 ms to agree, and at 0.5 s 10 nights of 300 failed | |
 | 114 | Even delays that nobody witnessed; bad stamps; 2 s at a handover | Stay. **Tightened** beside them: no time to slew towards [a forced time](bugs/bug-check-passes-a-forced-time.md) | `test_a_time_that_was_founded_for_no_device_...` |

@@ -89,7 +89,7 @@ These arguments have had no independent check.
 | They echo by 23 µs for a moment (`swarm --replay 340009630`) | **Open.** Two times 34 µs apart meet. One switch slews at full speed a pulse before its neighbour does. The same attempt did not help. |
 | `set-clock` steps a clock | **As ordered.** It counts as a restart, which steps it too, and moves no output. Nothing gives the order but the crew. Without it, an hour's error needs 83 days of slewing. |
 | A noisy grandmaster takes over late | **The safe answer,** above. A switch or a device leads meanwhile. |
-| A takeover takes 9 s under AES67's profile, and over 2 s from two edges | **Not ours to mend.** Other makers' switches wait for three missed Announces at the profile's rate. [ptp4l throughout](../docs/manual/interop.md#behind-boundary-clocks) is slower on the same plant. A `grace` asks for a stall of that length not to count as a death, so it must delay the election. |
+| A takeover takes 9 s under AES67's profile, and over 2 s from two edges | **Not ours to mend.** Other makers' switches wait for three missed Announces at the profile's rate. [ptp4l throughout](../docs/manual/ptp.md#behind-boundary-clocks) is slower on the same plant. A `grace` asks for a stall of that length not to count as a death, so it must delay the election. |
 | A delay both ways costs a deep plant its lock early | **Now so in every plant,** since a lock under it can be false. |
 | A plant that never had a controller does not lock with a zone off | **Now so with every zone on too,** for the same reason. |
 | A takeover costs the lock while a device is off, behind transparent switches or under `kernel` stamps; so does jitter | **The safe answer.** A device that is off looks like one that is locked to the old leader beyond a cut, until its warrant ends. In the other cases the bound really is over 500 ns. Measuring the backup beforehand through transparent switches could shorten that loss, and was not tried. |

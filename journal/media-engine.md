@@ -62,7 +62,7 @@ Reading only every second packet would halve that, and was not done, since it sp
 
 ## On a machine of its own
 
-Every try behind [the benchmarks' table](../docs/lab/benchmarks.md#control-and-the-media-turn), in ms, with a semicolon between rounds:
+Every try behind [the benchmarks' table](earlier-benchmarks.md#control-and-the-media-turn), in ms, with a semicolon between rounds:
 
 | Longest turn during | 0.1.0 | `b69649774443` |
 |---|---|---|

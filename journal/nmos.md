@@ -28,7 +28,7 @@ a daemon and D-Bus on every controller, and in every test's namespace.
 
 ## What AMWA's suites found
 
-The figures are in [docs/interop.md](../docs/manual/interop.md#nmos).
+The figures are in [docs/interop.md](detailed-rules/interop.md#nmos).
 
 - Every suite first got 403. The tool sends `Origin: null`, and the rule against other sites' pages refused it. The rule
   stayed, and the suites ran with a token.

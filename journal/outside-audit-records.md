@@ -1,6 +1,6 @@
 # The outside audit: its records, its findings, and the reviews of tests that changed
 
-This is history. [docs/lab/audit.md](../docs/lab/audit.md) says how the audit works today, and the README lists the bugs that are still open.
+This is history. [docs/lab/audit.md](../tests/audit/README.md) says how the audit works today, and the README lists the bugs that are still open.
 F30 has [been mended](bugs/bug-check-false-alarms.md) in `corvane check` since.
 
 **In [the latest record](#the-latest-record), at `dfcd7dd`, 36 nights of 37 held. One of the two on real machines broke `election`**, on 14 devices

@@ -1,7 +1,7 @@
 # Promise check 1
 
 An independent check of commit `3739b6d` against [the list of promises](../tests/audit/promise-list.md). Its author read the documents and ran the
-binary, and read none of `src/`. [audit.md](../docs/lab/audit.md#the-promise-check) says how it works, and `make promises` runs it again.
+binary, and read none of `src/`. [audit.md](../tests/audit/README.md#the-promise-check) says how it works, and `make promises` runs it again.
 Fixes that came after that commit are not in these results.
 
 **One night in 40 played the wrong sound**, after a lost store and a late copy of a recall. No locked clocks were over 122 ns apart, no sample

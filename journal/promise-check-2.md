@@ -1,7 +1,7 @@
 # Promise check 2
 
 A second check against [the list of promises](../tests/audit/promise-list.md), by a reader of the documents who read none of `src/`.
-[audit.md](../docs/lab/audit.md#the-promise-check) says how it works. Fixes were landing meanwhile, so each result names its commit, and later fixes are not in it.
+[audit.md](../tests/audit/README.md#the-promise-check) says how it works. Fixes were landing meanwhile, so each result names its commit, and later fixes are not in it.
 
 **One night in 23 played the wrong sound**, when a late copy of a recall ran again. Two small cases of a reused name still played the wrong stream too.
 No locked clocks were over 1 µs apart, and no sample sounded twice. Every night but those of `venue` needed one of the documents' limits.

@@ -20,7 +20,7 @@ No sample sounded twice, and no two locked clocks were more than 179 ns apart.
 | The same, with etcd behind a proxy that holds requests and loses replies | 10 | 1,658 | 370 | 7201 to 7205, 7211 to 7215 |
 | **All** | **79** | **17,961** | **1,717** | |
 
-The first 55 are [the check's own program](../docs/lab/audit.md#the-promise-check), unchanged. They judged 4.2 billion samples, 26,063 listings, 1,212 timed switches, 2,089 requests that must change nothing, and 60 changes of keys.
+The first 55 are [the check's own program](../tests/audit/README.md#the-promise-check), unchanged. They judged 4.2 billion samples, 26,063 listings, 1,212 timed switches, 2,089 requests that must change nothing, and 60 changes of keys.
 
 The other 24 have a new judge, which is not in the repository. One client sends requests that each have one right result, singly or in queues: wide routes, partial removals, live saves, armed changes, and applies that take outputs and streams away.
 It sent 2,168 late copies, compared 592 listings with its model, and listened to an output 10,656 times.

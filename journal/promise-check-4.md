@@ -20,7 +20,7 @@ and no two locked clocks were more than 155 ns apart. The known bugs that were t
 The seeds were 41001 to 41031, 41911 to 41915, and 42001 to 42099. The faults on etcd itself are not in the count.
 The judge heard 11 billion samples, and compared 69,583 listings and verdicts, 3,172 timed switches and 5,496 requests that must change nothing.
 
-[The check's program](../docs/lab/audit.md#the-promise-check) was extended. The mix `slow` (47 nights) has control messages that are late, lost, reordered or repeated,
+[The check's program](../tests/audit/README.md#the-promise-check) was extended. The mix `slow` (47 nights) has control messages that are late, lost, reordered or repeated,
 three lost stores in a row, and lost stores and blackouts just before a cue. The verdict `protected` is now compared with the sound.
 Thirteen short trials reach promises that no night does. There was also one night of the outside audit on four machines on one host (712 requests, three machines lost).
 The host was heavily loaded, which matters only on the wall clock. There the latency was 250 ms to 1 s.

@@ -21,7 +21,7 @@ and no two locked clocks were more than 421 ns apart. Every known bug that was t
 The seeds were fresh ones from 71001 to 75006. The faults on etcd itself are not in the count.
 The judge heard 6 billion samples, and compared 38,936 listings and verdicts, 1,591 timed switches and 3,088 requests that must change nothing.
 
-[The check's program](../docs/lab/audit.md#the-promise-check) was run with two allowances taken out or narrowed (below), and with a new mix. In `waits` (12 nights) a sender is away so that swaps pile up,
+[The check's program](../tests/audit/README.md#the-promise-check) was run with two allowances taken out or narrowed (below), and with a new mix. In `waits` (12 nights) a sender is away so that swaps pile up,
 while receivers restart on kept or older disks, the store is lost, or a controller or a device dies again and again.
 Its thirteen short trials were run too, and the outside audit's night on four machines, twice. Eighty nights of `clocks-sim` served only as leads, and gave bug 2.
 The host was heavily loaded, which matters only on the wall clock.

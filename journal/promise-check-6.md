@@ -19,7 +19,7 @@ No acknowledged route was lost, but for the silent one in bug 3. Ten of [the las
 | `venue`, on the wall clock | 13 | 1,050 | 244 |
 | **All** | **112** | **28,938** | **1,882** |
 
-The seeds were fresh ones from 86001 to 88013, and [the check's program](../docs/lab/audit.md#the-promise-check) was unchanged. It heard 8 billion samples, and compared 48,589 listings and verdicts and 1,746 timed switches.
+The seeds were fresh ones from 86001 to 88013, and [the check's program](../tests/audit/README.md#the-promise-check) was unchanged. It heard 8 billion samples, and compared 48,589 listings and verdicts and 1,746 timed switches.
 Its thirteen short trials all held. The host was heavily loaded, which matters only on the wall clock.
 
 ## New bugs

@@ -9,7 +9,7 @@ The host's load was 40 to 180 on 32 cores.
 
 | | First pass | After the fixes |
 |---|---|---|
-| Nights of [the promise check](../docs/lab/audit.md#the-promise-check), seeds 97001 to 97305 | 55: 15,008 requests, 998 faults | 29: 8,244 requests, 522 faults |
+| Nights of [the promise check](../tests/audit/README.md#the-promise-check), seeds 97001 to 97305 | 55: 15,008 requests, 998 faults | 29: 8,244 requests, 522 faults |
 | Of those, on installed nodes and the wall clock | 8 | 1 |
 | Trials of stores under load, with 7,501 requests in all | 13 | 17 |
 | Nights of the outside audit | 32 in the sim, and 3 live | 3 live |

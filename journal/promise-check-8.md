@@ -9,7 +9,7 @@ Six builds from `bc9d266a` on were tried as fixes came. On the last two, 22 days
 
 | | Runs | Had |
 |---|---|---|
-| New: [show days](../docs/lab/audit.md#the-promise-check), seeds 99101 to 99171 | 64: 5 on etcd, and 6 on installed nodes and the wall clock | 30,204 requests, 1,122 faults, 939 failovers, and 3,252 timed mutes of an output |
+| New: [show days](../tests/audit/README.md#the-promise-check), seeds 99101 to 99171 | 64: 5 on etcd, and 6 on installed nodes and the wall clock | 30,204 requests, 1,122 faults, 939 failovers, and 3,252 timed mutes of an output |
 | The earlier kinds of night, seeds 99001 to 99039 | 13, of which 3 on the wall clock; and 20 of clocks in the sim | 3,226 requests, 358 faults |
 | Trials of stores under load | 10 | 2,668 requests. All held |
 | The outside audit, in the sim | 4 | All held |

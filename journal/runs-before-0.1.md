@@ -44,7 +44,7 @@ The clubs ran three side by side, on five cores each, and today's had `bench/rec
   loss, so that this is when it came is an inference. Had red lost the same frames, that would have been a gap within the latency.
 
 - `bench/receivers` takes the better of two tries. We played 1,185 streams, once only at the second try, and above that its feeders could
-  not keep up. GStreamer played 57 and 52. The crash was the script's: it failed on GStreamer's output when that was not whole packets. That has been mended, and [three runs since](../docs/lab/benchmarks.md#the-latest-runs) finished.
+  not keep up. GStreamer played 57 and 52. The crash was the script's: it failed on GStreamer's output when that was not whole packets. That has been mended, and [three runs since](earlier-benchmarks.md#the-latest-runs) finished.
 
 ## Stenholt at 100 ms
 

@@ -109,7 +109,7 @@ Other cures had already changed the nights of 224500463, 304460026, 501608†, 5
 - **Not all locked at the end** (100111263, 201202146, and `--armed` 100091551 and 100091874). A reference or a wrong calendar had put two times 47 ms apart or far more, and the night allowed
   48 s to slew. Such nights now go on to a `set-clock`, and all must be locked after it. A night that starts in parts has the time to slew that a blackout has (274140031).
 - **Bounds against a leader that still slews** (100122271, 211400044, 214301118). The devices were right, and the leader's own sample clock was 20 to 150 µs from the time that it served.
-  [promises.md](../docs/reference/promises.md#the-figures) has the rule.
+  [promises.md](../lab/checker/README.md#the-figures) has the rule.
 
 ## Still open
 

@@ -19,7 +19,7 @@ The standby is woken by a timer. To be woken by each packet, as the first lane i
 
 ## What it gains
 
-`bench/lanes` at 4 ms, in runs of 15 or 20 s on a host that was overloaded by other work. [The benchmarks](../docs/lab/benchmarks.md#lanes) have the later runs, on a calmer one.
+`bench/lanes` at 4 ms, in runs of 15 or 20 s on a host that was overloaded by other work. [The benchmarks](earlier-benchmarks.md#lanes) have the later runs, on a calmer one.
 
 | | Packets not played |
 |---|---|

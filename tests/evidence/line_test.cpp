@@ -34,13 +34,14 @@ TEST(Line, EveryKindOfRecordComesBackAsItself) {
 TEST(Line, EveryKindOfRecordIsDocumented) {
   std::stringstream page;
   page << std::ifstream(CORVANE_SOURCE_DIR "/docs/reference/evidence.md").rdbuf();
+  page << std::ifstream(CORVANE_SOURCE_DIR "/lab/checker/records.md").rdbuf();
   for (const Fact& fact : one_of_each(std::make_index_sequence<std::variant_size_v<Fact>>())) {
     if (std::holds_alternative<Tapped>(fact)) continue;
     std::string time;
     std::string word;
     std::istringstream(text_of({{}, fact})) >> time >> word;
     EXPECT_NE(page.str().find('`' + word + '`'), std::string::npos)
-        << "add `" << word << "` to docs/reference/evidence.md";
+        << "add `" << word << "` to lab/checker/records.md";
   }
 }
 
