@@ -1,4 +1,4 @@
-"""The outside audit: a short part in the sim, proof that its checker can fail, and the long parts."""
+"""The black-box audit: a short part in the sim, proof that its checker can fail, and the long parts."""
 import shutil
 import types
 

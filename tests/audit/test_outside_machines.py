@@ -1,4 +1,4 @@
-"""The outside audit's night on several machines, tried out on one host; and proof that its checker misses no death."""
+"""The black-box audit's night on several machines, tried out on one host; and proof that its checker misses no death."""
 import datetime
 import pathlib
 import subprocess

@@ -1,1 +1,1 @@
-"""An audit from outside: its own driver and checker, written from the documents alone. See docs/lab/audit.md."""
+"""The black-box audit: its own driver and checker, written from the documents alone. See tests/audit/README.md."""

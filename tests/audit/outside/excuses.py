@@ -1,4 +1,4 @@
-"""Which packets the injected faults took, and which only an allowance of docs/reference/promises.md covers."""
+"""Which packets the injected faults took, and which only an allowance of lab/checker/README.md covers."""
 import collections
 import fractions
 import itertools

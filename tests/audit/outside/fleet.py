@@ -1,4 +1,4 @@
-"""One night on several machines. Nothing here reaches another machine: docs/lab/audit.md says what to run on each."""
+"""One night on several machines. Nothing here reaches another machine: tests/audit/README.md says what to run on each."""
 import argparse
 import concurrent.futures
 import json

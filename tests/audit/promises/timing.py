@@ -1,4 +1,4 @@
-"""Judges the clocks by their true offsets. The rules for elections, status and rejoining are the outside audit's."""
+"""Judges the clocks by their true offsets. The rules for elections, status and rejoining are the black-box audit's."""
 import itertools
 
 import numpy as np
@@ -52,7 +52,7 @@ def judge_slew(truth):
 
 
 def excuse_handovers(truth):
-    """The outside audit gives no orders. After one to take over, the clocks have 2 s to name the new leader."""
+    """The black-box audit gives no orders. After one to take over, the clocks have 2 s to name the new leader."""
     ordered, forbid = np.zeros(truth.length, bool), truth.clocks.forbid
     for life in (life for lives in truth.run.lives.values() for life in lives):
         for t, order in life.said["obeyed"]:

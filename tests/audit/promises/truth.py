@@ -60,7 +60,7 @@ class Truth:
         return "".join(events)
 
     def add_bad_stamps(self):
-        """The outside audit makes no bad stamps. They count here as jitter on all of that node's links."""
+        """The black-box audit makes no bad stamps. They count here as jitter on all of that node's links."""
         lasting = {}
         for t, word, *f in read_records(self.folder / "evidence/conductor.txt"):
             if word == "node-fault" and f[2] == "bad-stamps":
