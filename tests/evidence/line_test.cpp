@@ -40,8 +40,7 @@ TEST(Line, EveryKindOfRecordIsDocumented) {
     std::string time;
     std::string word;
     std::istringstream(text_of({{}, fact})) >> time >> word;
-    EXPECT_NE(page.str().find('`' + word + '`'), std::string::npos)
-        << "add `" << word << "` to lab/checker/records.md";
+    EXPECT_NE(page.str().find('`' + word + '`'), std::string::npos) << "add `" << word << "` to lab/checker/records.md";
   }
 }
 
