@@ -70,7 +70,7 @@ def behind_a_faulty_path(truth, n):
 
 
 def admit_faulty_paths(truth):
-    """promises.md asks for no lock there, even if a backup and most voters are on the device's own side."""
+    """lab/checker/README.md asks for no lock there, even if a backup and most voters are on the device's own side."""
     forbid = truth.clocks.forbid
 
     def forbid_or_admit(promise, wrong, what):
