@@ -17,7 +17,7 @@ struct RouteKeeperConfig {
   const AddressBook* controllers = nullptr;
 };
 
-class RouteKeeper final : private control::Playout, private control::RouteClient::Observer {
+class RouteKeeper final : private control::Playout, private control::TableObserver {
  public:
   RouteKeeper(const RouteKeeperConfig& config, const platform::Platform& platform, platform::Network& network,
               media::Receiver& receiver);

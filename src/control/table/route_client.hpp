@@ -1,18 +1,13 @@
-// The device's end of the route protocol. It is the only writer of its table: it runs the leader's operations, fires
-// its cues, saves the table, and plays it.
+// The device's end of the route protocol, and the only writer of its table. It hears the controllers, and gives a turn
+// to the parts that run their operations, play the table and save it.
 #pragma once
 
-#include <deque>
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "control/table/attachment.hpp"
-#include "control/table/edit_window.hpp"
-#include "control/table/health_reporter.hpp"
-#include "control/table/receipt_prover.hpp"
-#include "control/table/table_wait.hpp"
+#include "control/table/op_runner.hpp"
+#include "control/table/table_saver.hpp"
 
 namespace corvane::control {
 
@@ -28,21 +23,10 @@ struct RouteClientSettings {
 /// A turn is any number of on_*() calls, then run(). A run() with nothing due is cheap.
 class RouteClient {
  public:
-  /// With show time but no word from a controller for this long, it plays what its disk holds.
-  static constexpr Duration kPatience = 1s;
-  /// Of the table's keys on the disk.
-  static constexpr char kTablePrefix[] = "t/";
-
-  /// For the evidence.
-  class Observer {
-   public:
-    virtual ~Observer() = default;
-    virtual void table_changed(const TableChange& change) = 0;
-    virtual void stream_named(const Source& source) = 0;
-  };
+  static constexpr auto& kTablePrefix = TableSaver::kTablePrefix;
 
   RouteClient(const RouteClientSettings& settings, std::uint64_t entropy, Outlet& outlet, Playout& playout,
-              Observer* observer = nullptr);
+              TableObserver* observer = nullptr);
 
   /// Its uid and its show are the same as before.
   void reconfigure(const RouteClientSettings& settings);
@@ -65,16 +49,14 @@ class RouteClient {
   void inherit(const OutputDriver::Ceilings& ceilings) { driver_.inherit(ceilings); }
 
   const Table& table() const { return table_; }
-  bool has_read_disk() const { return disk_ != Disk::opening; }
+  bool has_read_disk() const { return saver_.has_read_disk(); }
   /// By a leader, since power-up.
-  bool is_confirmed() const { return is_table_confirmed_; }
+  bool is_confirmed() const { return start_up_.is_confirmed(); }
   /// While a keeper knows of something later than the device has, its routes are silent.
-  void set_outdated(bool is_outdated) {
-    if (std::exchange(is_outdated_, is_outdated) != is_outdated) must_follow_ = stirred_ = true;
-  }
+  void set_outdated(bool is_outdated) { stirred_ |= player_.set_outdated(is_outdated); }
 
   /// An edit has just been taken, and its acknowledgement waits for news of the streams.
-  bool is_proving(LocalTime now) const { return window_.is_open(now) && !table_.open_receipts().empty(); }
+  bool is_proving(LocalTime now) const { return changes_.is_proving(now); }
 
   /// Show time has jumped by this much, as when two times meet.
   void renumber(Duration by);
@@ -97,40 +79,23 @@ class RouteClient {
   }
 
   /// Empty while it plays nothing, because it waits for its disk or for a controller.
-  const std::optional<TableStatus>& table_status() const { return table_status_; }
+  const std::optional<TableStatus>& table_status() const { return start_up_.table_status(); }
 
   /// From the contents of a whole disk, on which a client's keys have that prefix. Empty if it is blank.
   static std::optional<Table> stored_table(const Contents& disk, const std::string& prefix);
 
  private:
-  enum class Disk : std::uint8_t { opening, broken, open };
-
   void hear(Uid controller, const proto::Invite& invite);
   void hear(Uid controller, const proto::Grant& grant);
   void hear(proto::Ops&& ops);
   void note_new_table(TableCause cause);
-  void note_change(TableChange change = {TableCause::other});
-  void note_step_of_edit(TableChange change, LocalTime now);
-  void tell(TableChange change) const;
-  void name_streams(const Table& table) const;
-  bool has_settings_of(const proto::ShowPart& show) const;
-  LocalTime run_ops(LocalTime now, std::optional<media::SampleTime> sample);
-  LocalTime ready_at(const proto::Op& op, LocalTime now, std::optional<media::SampleTime> sample) const;
-  void take(proto::Op op, LocalTime now, std::optional<media::SampleTime> sample);
-  void fire_cues_until(media::SampleTime sample);
-  void tell_folded(const std::vector<RequestKey>& cues) const;
   LocalTime follow_table(LocalTime now, std::optional<media::SampleTime> sample);
-  LocalTime drive_outputs(LocalTime now);
-  void note_switches(LocalTime now, std::optional<media::SampleTime> sample);
-  void update_confirmed();
-  LocalTime save(LocalTime now);
-  void mark_unsaved(std::uint64_t id, bool unsaved);
   LocalTime report(LocalTime now);
+  TableParts parts() {
+    return {table_, attachment_, inbox_, changes_, start_up_, switcher_, driver_, prover_, health_};
+  }
 
   Random random_;
-  Outlet& outlet_;
-  Playout& playout_;
-  Observer* observer_;
   ControlTransport transport_;
   Table table_;
   Attachment attachment_;
@@ -139,45 +104,15 @@ class RouteClient {
   OutputDriver driver_;
   ReceiptProver prover_;
   HealthReporter health_;
-  EditWindow window_;
+  OpInbox inbox_;
+  TableChanges changes_;
+  TableSaver saver_;
+  StartUp start_up_;
+  TablePlayer player_;
+  OpRunner runner_;
+
   bool glanced_ = false;
   std::optional<Order> order_;
-
-  /// What the leader has said in this session.
-  struct Inbox {
-    Life leader = 0;
-    std::optional<std::uint64_t> sequence{};
-    std::deque<proto::Op> ops{};
-    bool has_more = false;  ///< see proto::Ops
-    std::map<RequestKey, LocalTime> tones_heard{};
-    std::uint64_t released = 0;
-    std::uint64_t heard_on_both = 0;
-    bool is_new = false;  ///< an Ops has come in this turn
-  };
-  Inbox inbox_;
-  LocalTime held_told_at_;
-
-  Table file_table_;
-  bool has_outputs_ = false;
-  bool is_outdated_ = false;
-  bool was_blank_ = false;
-  bool lacks_table_ = false;  ///< so the routes that the switcher follows are silent
-  bool must_follow_ = true;   ///< the switcher has yet to be told of a change
-  bool must_prove_ = false;
-  bool must_name_ = true;  ///< the observer has yet to be told of the table's streams
-  bool is_table_confirmed_ = false;
-  std::optional<TableStatus> table_status_;
-  /// It has played unconfirmed, and this is the switcher's first revision that was not.
-  std::optional<std::uint64_t> stale_until_;
-  std::optional<LocalTime> patience_ends_;
-  LocalTime backlog_wait_ends_ = LocalTime::never();
-
-  Disk disk_ = Disk::opening;
-  bool is_saving_ = false;
-  bool save_failed_ = false;
-  std::optional<LocalTime> save_after_;
-  std::map<std::uint64_t, bool> unsaved_receipts_;  ///< by id, and whether the commit that is under way has it
-
   bool stirred_ = true;
   bool had_time_ = false;
   LocalTime next_run_;
