@@ -1,4 +1,5 @@
 // The controller's end of the route protocol. It leads while it has the store, and is a standby otherwise.
+// This class joins the parts, and answers the API from them.
 #pragma once
 
 #include <functional>
@@ -7,48 +8,29 @@
 #include <string>
 #include <vector>
 
-#include "base/random.hpp"
 #include "control/controller_api.hpp"
-#include "control/leader/backoff.hpp"
-#include "control/leader/challenges.hpp"
-#include "control/leader/leaderless_mutes.hpp"
+#include "control/leader/datagram_router.hpp"
 #include "control/leader/mute_bypass.hpp"
-#include "control/leader/rivals.hpp"
-#include "control/leader/status_cache.hpp"
-#include "control/leader/trouble_log.hpp"
-#include "control/show/compiled_show.hpp"
-#include "control/show/key_server.hpp"
 
 namespace corvane::control {
-
-class Term;
-
-struct ControllerSettings {
-  Uid uid = 0;
-  CompiledShow show;  ///< from its file. It counts only until the store has one
-  ShowCompiler compiler;
-  bool sends_beacons = false;         ///< because addresses are not fixed
-  bool has_foreign_switches = false;  ///< which have no keys
-  bool is_first = true;               ///< of its file's controllers. No other leads unasked from a store of its own
-  std::vector<std::string> machine_switches{};
-};
 
 /// A turn is any number of on_*() and ControllerApi calls, then run().
 class Controller final : public ControllerApi {
  public:
-  /// The desk is called between turns, so it asks `now` for the time.
+  /// The API is called between turns, so it asks `now` for the time.
   Controller(ControllerSettings settings, std::uint64_t entropy, Outlet& outlet, std::function<LocalTime()> now);
-  ~Controller() override;
 
   /// False if it is not from the show's nodes.
-  bool on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::Ipv4 source = {});
+  bool on_datagram(Leg leg, Bytes datagram, LocalTime arrived, wire::Ipv4 source = {}) {
+    return router_.hear(leg, datagram, arrived, source);
+  }
 
   /// Whether the last datagram was shown to be no recording, so that its source is where its sender is now.
-  bool has_proved_source() const { return has_proved_source_; }
+  bool has_proved_source() const { return router_.has_proved_source(); }
 
   /// This controller's own, which its beacons state.
-  void set_addresses(PerLeg<wire::Ipv4> addresses) { addresses_ = addresses; }
-  void set_build(std::string_view name) { greeting_.build = name; }
+  void set_addresses(PerLeg<wire::Ipv4> addresses) { beacons_.set_addresses(addresses); }
+  void set_build(std::string_view name) { beacons_.set_build(name); }
 
   /// A SAP packet, from anyone. False if it is refused.
   bool on_announcement(const wire::Datagram& datagram) { return directory_.hear(datagram, now_()); }
@@ -56,19 +38,19 @@ class Controller final : public ControllerApi {
   /// `cluster` tells the servers that keep a shared store from any others. It is zero for a store of its own.
   void on_opened(const Contents& contents, std::uint64_t cluster = 0);
   void on_followed(const Contents& contents);
-  void on_committed();
-  void on_failed(std::string why);
-  void on_fenced();
+  void on_committed() { role_.on_committed(); }
+  void on_failed(std::string why) { role_.on_failed(std::move(why)); }
+  void on_fenced() { role_.on_fenced(); }
 
   LocalTime run();
 
-  const wire::Marks& marks() const { return show_.marks; }
+  const wire::Marks& marks() const { return show_.compiled().marks; }
 
   /// It has the store, but cannot use it, or has missed two reports from every device on both networks.
-  bool is_deaf() const { return term_ ? now_() - heard_ > 2s : has_store_ && !rivals_; }
+  bool is_deaf() const { return role_.is_deaf(); }
 
   Reply submit(const Request& request) override;
-  bool lead() override;
+  bool lead() override { return role_.lead(); }
   std::size_t mute_without_leader(const Request& request, std::optional<ShowVersion> up_to = {}) override;
   void run_long_work_with(LongWorkRunner runner) override { bypass_.set_runner(std::move(runner)); }
   std::size_t mute_ahead(const Request& request, std::optional<ShowVersion> up_to = {}) override {
@@ -77,7 +59,7 @@ class Controller final : public ControllerApi {
   std::optional<Reply> reply(std::string_view id) const override;
   bool has_stored(std::string_view id) const override;
   Ticket ticket() const override;
-  std::shared_ptr<const StoredShow> show() const override { return stored_; }
+  std::shared_ptr<const StoredShow> show() const override { return show_.stored(); }
   Result<std::vector<Loss>> losses(const ApplyShow& apply) const override;
   bool may_have_old_show() const override;
   Backing show_backing() const override;
@@ -92,13 +74,13 @@ class Controller final : public ControllerApi {
   Discoveries discoveries() const override { return directory_.list(now_()); }
   std::vector<LogEntry> log(std::uint64_t after, std::size_t most) const override;
   std::vector<Notice> notices(std::optional<NodeId> only) const override;
-  std::vector<Notice> colleagues() const override { return placed(staff_board_.list(std::nullopt, now_())); }
+  std::vector<Notice> colleagues() const override { return statuses_.colleagues(now_()); }
   void glance(NodeId device) override;
   bool order(NodeId node, Order order) override;
   void keep_memo(const std::string& name, std::optional<std::string> text) override;
   bool has_saved_memo(const std::string& name) const override;
   std::map<std::string, std::string> memos() const override;
-  Leadership leadership() const override;
+  Leadership leadership() const override { return role_.leadership(); }
   KeyProgress keys() const override;
   bool is_on_trunks() const override { return key_server_.has_machine_switches(); }
   std::optional<ShowTime> show_time() const override;
@@ -109,68 +91,29 @@ class Controller final : public ControllerApi {
   void run_long_work(const std::function<void()>& work) const;
   template <class Work>
   auto as_long_work(const Work& work) const;
-  Result<> begin_term();
-  LocalTime take_turn();
-  void remember(proto::StoreRecord::Lead lead);
-  bool hear(Leg leg, ControlTransport::Signer signer, proto::ShowReport&& report, LocalTime arrived);
-  void hear(Uid controller, const Beacon& beacon);
-  void note_node(LocalTime arrived);
-  void hear(Leg leg, Uid node, StatusReport&& bulletin, LocalTime arrived);
-  void answer(const Order& challenge);
-  void note_second_sender(Uid node, const Status& status, LocalTime arrived);
-  void note_drop(const ControlTransport::Delivery& delivery, LocalTime now);
-  Uid node_of(Uid sender) const;
-  void follow_term();
-  void index_show();
-  const Member* member_at(NodeId node) const;
-  std::vector<Notice> placed(std::vector<Notice> notices) const;
-  bool leaves_nodes_to_namesake() const;
-  LocalTime greet();
+  ControllerSettings with_long_compiles(ControllerSettings settings) const;
+  Term* term() const { return role_.term(); }
+  ControllerParts parts() { return {show_, transport_, key_server_, outlet_, troubles_, leaderless_mutes_, now_}; }
 
-  Uid uid_;
-  CompiledShow show_;
-  ShowCompiler compiler_;
-  StoredShow file_;
-  std::string file_name_;  ///< of the show
-  std::shared_ptr<const StoredShow> stored_;
-  std::map<Uid, NodeId> nodes_;  ///< that are not removed
-  std::map<Holder, Uid> boxes_;  ///< the node that each box of the show fills
-  Random random_;
   Outlet& outlet_;
   std::function<LocalTime()> now_;
+  Life life_;
+  bool is_first_;
+  bool sends_beacons_;
   ControlTransport transport_;
   KeyServer key_server_;
-  StatusCache noticeboard_;
   SapDirectory directory_;
   TroubleLog troubles_;
-  std::map<Uid, LocalTime> second_sender_since_;  ///< by receiver
-
-  bool sends_beacons_;
-  std::optional<LocalTime> namesake_heard_;     ///< another machine that runs as this controller, and may lead
-  LocalTime first_heard_ = LocalTime::never();  ///< any member of the show, whether or not this controller led
-  bool has_foreign_switches_;
-  bool is_first_;
-  PerLeg<wire::Ipv4> addresses_;
-  std::vector<Uid> colleagues_;
-  StatusCache staff_board_;
-  StatusReport greeting_;
-  LocalTime greet_at_;
-  Challenges challenges_;
-  LeaderlessMutes leaderless_mutes_{show_.plant, key_server_, greeting_.life};
+  ControllerShow show_;
+  LeaderlessMutes leaderless_mutes_{show_.plant(), key_server_, life_};
   mutable MuteBypass bypass_{key_server_};
-  bool has_proved_source_ = false;
-  ReadingLag lag_;
-
-  std::unique_ptr<Term> term_;
-  std::string trouble_;           ///< why the store does not open
-  std::optional<Rivals> rivals_;  ///< while it has a store that it can use
-  Contents store_;                ///< for the next term, if this one has to stand by
-  proto::StoreRecord record_;
-  bool has_unsaved_record_ = false;
-  bool has_store_ = false;
-  LocalTime heard_;
-  Leadership announced_;
   std::vector<Event> events_;
+  LeaderRole role_;
+  Beacons beacons_{parts(), role_, life_, sends_beacons_};
+  NodeStatuses statuses_{show_, outlet_};
+  DatagramRouter router_{parts(), role_, beacons_, statuses_, life_};
+
+  Leadership announced_;
   std::vector<std::function<void(const Event&)>> listeners_;
 };
 

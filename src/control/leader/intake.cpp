@@ -337,7 +337,7 @@ Checked<Parts> Intake::split(const Withdraw& withdraw, LocalTime now) const {
   for (const Uid uid : listed) {
     if (receivers_.mirrors().contains(uid) && receivers_.at(uid).device().outputs > 0) parts[uid] = op;
   }
-  const Duration lead = receivers_.timer().lead(receivers_.sending_time(receivers_in(parts)));
+  const Duration lead = receivers_.timer().lead(receivers_.dispatcher().sending_time(receivers_in(parts)));
   if (media::time_of({op.withdraw().at()}) < *time + lead)
     return reject(Refusal::invalid, "it is too late to withdraw {:.64} from every receiver", withdraw.request);
   return parts;
@@ -391,7 +391,7 @@ Checked<> Intake::set_time(const Request& request, bool is_retry, Parts& parts, 
   const SceneTimer& timer = receivers_.timer();
   const media::SampleTime at =
       request.at ? media::sample_at(std::max(*request.at, ShowTime{}))
-                 : timer.next_sample(receivers, *time, timer.lead(receivers_.sending_time(receivers)));
+                 : timer.next_sample(receivers, *time, timer.lead(receivers_.dispatcher().sending_time(receivers)));
   for (auto& [uid, op] : parts) {
     op.set_at(at.n);
     op.set_scheduled(request.at.has_value());
@@ -442,11 +442,11 @@ Checked<> Intake::vet(const Parts& parts, LocalTime now) const {
   if (without_backups > 0 && without_backups == parts.size())
     return reject(Refusal::invalid, "none of those outputs has a backup source");
   if (wanted.empty()) return {};
-  const Receivers::Room room = receivers_.room_for(wanted);
+  const LinkRoom::Room room = receivers_.links().room_for(wanted);
   if (!room.known) return reject(Refusal::overload, "{}", room.known.error().message);
   const bool has_unheard =
       std::erase_if(wanted, [&](const auto& it) { return !receivers_.at(it.first).has_been_live(); }) > 0;
-  if (const Result<> beside = has_unheard ? receivers_.room_for(wanted).unheard : room.unheard; !beside)
+  if (const Result<> beside = has_unheard ? receivers_.links().room_for(wanted).unheard : room.unheard; !beside)
     return reject(Refusal::none, "{}", beside.error().message);
   return {};
 }

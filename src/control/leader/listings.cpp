@@ -98,10 +98,10 @@ class RouteLister {
 
   std::pair<Standing, std::string> judge(const Feed& feed, const Source& source) const {
     if (!mirror_.is_live() || !mirror_.link().reachable(now_))
-      return {Standing::unconfirmed, receivers_.mailbox_waits_for(mirror_, now_)};
+      return {Standing::unconfirmed, receivers_.gate().waits_for(mirror_, now_)};
     const Status& status = *mirror_.link().status();
     if (!mirror_.mailbox().empty() && within(taken_, feed.outputs) != Feeds{feed})
-      return {Standing::pending, receivers_.mailbox_waits_for(mirror_, now_)};
+      return {Standing::pending, receivers_.gate().waits_for(mirror_, now_)};
     const auto playing = std::ranges::find(status.playing, feed, &Playing::feed);
     const bool is_proved = playing != status.playing.end() && playing->proved_on_both > 0;
     // A receipt from a disk of format 3 lists every routed output, whether or not its request set it.
@@ -232,7 +232,7 @@ ListedDevice list_device(const Receivers& receivers, const Mirror& mirror, Local
   }
   list_outgoing(receivers.plant(), mirror, lister, listed);
   listed.is_in_doubt = mirror.is_in_doubt();
-  listed.may_have_more = receivers.may_have_more(mirror);
+  listed.may_have_more = receivers.freshness().may_have_more(mirror);
   if (mirror.is_live()) {
     listed.held = listed.version;
     list_playing(receivers.plant(), mirror, lister, listed, now);
@@ -252,7 +252,7 @@ struct SceneHolder {
 /// The scenes of which the receiver can have no share that the store has lost. No value if that is true of all.
 /// A save goes to every receiver that has not been heard, and so settles its share whatever it had.
 std::optional<std::set<std::string>> settled_scenes(const Receivers& receivers, const Mirror& mirror) {
-  if (!receivers.may_have_more(mirror)) return std::nullopt;
+  if (!receivers.freshness().may_have_more(mirror)) return std::nullopt;
   std::set<std::string> scenes;
   for (const auto& [number, entry] : mirror.mailbox().entries()) {
     if (entry.inherited && mirror.is_in_doubt()) continue;

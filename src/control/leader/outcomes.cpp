@@ -105,7 +105,7 @@ Reply Outcomes::tell(const RequestLog& log, const Entry& entry, LocalTime now) c
     progress.reason =
         receipt && mirror.is_live() && mirror.link().reachable(now)
             ? waits_for(mirror.table(), *receipt, *mirror.link().status(), other(mirror.link().last_leg()))
-            : receivers_.mailbox_waits_for(mirror, now);
+            : receivers_.gate().waits_for(mirror, now);
   }
   drop_those_with_no_part(reply);
   const auto waiting = std::ranges::find(reply.receivers, Outcome::pending, &Progress::outcome);
@@ -123,7 +123,7 @@ Reply Outcomes::tell(const RequestLog& log, const Entry& entry, LocalTime now) c
   } else if (lacks_only_keepers) {
     reply.reason = of_keepers;
   } else {
-    const Mirror* unheard = receivers_.unheard();
+    const Mirror* unheard = receivers_.freshness().unheard();
     reply.reason = unheard ? unheard->device().name + " has not been heard yet: " + kIfItIsAbsent
                            : "the other receivers are saving its receipt";
   }
@@ -141,7 +141,7 @@ bool Outcomes::may_yet_be_heard(const Mirror& removed, LocalTime now) const {
 }
 
 bool Outcomes::may_have_ended(RequestKey request) const {
-  return is_retry(request) && (receivers_.store_has_gone_back() || !show_.has_met_keepers());
+  return is_retry(request) && (receivers_.freshness().store_has_gone_back() || !show_.has_met_keepers());
 }
 
 // ---- Adding
@@ -160,7 +160,7 @@ Reply Outcomes::add(Entry entry, bool has_ticket, LocalTime now) {
   // The entry of a try that was forgotten must not be answered too.
   if (const Found earlier = find_open(key); earlier.entry) earlier.edit().receivers.clear();
   RequestLog& log = entry.reply.refusal == Refusal::none ? accepted_ : refused_;
-  entry.awaits_keepers = !is_recorded(entry) && is_retry(key.first) && receivers_.store_has_gone_back();
+  entry.awaits_keepers = !is_recorded(entry) && is_retry(key.first) && receivers_.freshness().store_has_gone_back();
   const Entry& added = log.add(std::move(entry));
   if (has_ticket) ticketed_.insert(key);
   stirred_.insert(key);
@@ -233,7 +233,7 @@ void Outcomes::on_live(const Mirror& mirror) {
     }
   }
   pass_on_withdrawals(mirror);
-  if (!receivers_.unheard()) stirred_.merge(awaiting_all_);
+  if (!receivers_.freshness().unheard()) stirred_.merge(awaiting_all_);
 }
 
 void Outcomes::take_receipt(Key key, const Mirror& mirror, const Receipt& receipt) {
@@ -313,7 +313,7 @@ void Outcomes::disarm(const Mirror& mirror, RequestKey target) {
 void Outcomes::on_forgotten() {
   ticket_ = random_.next() | 1;
   // The client of a waiting request may have taken it to the leader that has worked meanwhile.
-  for (const Key& key : receivers_.store_has_gone_back() ? open_keys() : std::vector<Key>{}) {
+  for (const Key& key : receivers_.freshness().store_has_gone_back() ? open_keys() : std::vector<Key>{}) {
     if (const Found found = find_open(key); found.entry && !is_recorded(*found.entry))
       found.edit().awaits_keepers = true;
   }
@@ -375,7 +375,7 @@ void Outcomes::review(Key key, LocalTime now) {
   if (std::ranges::count(entry.reply.receivers, Outcome::pending, &Progress::outcome) > 0) return;
   note_doubts(key, found);
   if (awaits_keepers(*found.log, entry, now)) return void(watched_.insert(key));
-  if (entry.awaits_all && receivers_.unheard()) return void(awaiting_all_.insert(key));
+  if (entry.awaits_all && receivers_.freshness().unheard()) return void(awaiting_all_.insert(key));
   awaiting_all_.erase(key);
   if (!entry.awaits_all || !awaits_witness(key, entry, now)) conclude(key, found);
 }
@@ -421,7 +421,7 @@ void Outcomes::note_doubts(Key key, const Found& found) {
   // A store can lack a request without proving old, and whoever ended it may have told that refusal as `superseded`.
   const bool has_lost_a_refusal = entry.reply.refusal != Refusal::none && entry.reply.refusal != Refusal::id_reused &&
                                   !found.log->is_inherited(entry) && std::ranges::any_of(entry.receivers, knew_of_it);
-  const bool has_gone_back = receivers_.store_has_gone_back();
+  const bool has_gone_back = receivers_.freshness().store_has_gone_back();
   const bool is_in_doubt = may_have_ended(key.first) || (has_lost_a_refusal && !show_.has_read_keepers()) ||
                            (has_gone_back && found.log->is_inherited(entry));
   if (is_in_doubt && !entry.awaits_keepers) found.edit().awaits_keepers = true;
@@ -450,7 +450,7 @@ bool Outcomes::awaits_witness(Key key, const Entry& entry, LocalTime now) {
   for (const auto& [uid, mirror] : receivers_.mirrors()) {
     const bool has_entry = mirror.mailbox().find(key.first, key.second) != nullptr;
     // The leader of another store may be running the request at a receiver that has gone over to it.
-    const bool may_run_it = entry.reply.order == 0 && receivers_.may_be_with_a_rival(mirror, now);
+    const bool may_run_it = entry.reply.order == 0 && receivers_.freshness().may_be_with_a_rival(mirror, now);
     if (has_entry && (mirror.is_responsive(now) || may_run_it)) {
       watched_.insert(key);
       return true;

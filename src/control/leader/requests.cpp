@@ -201,7 +201,7 @@ Reply Requests::begin(const Try& asked) {
     op.set_digest(asked.digest);
     // In a mailbox it would hold up the edits behind it.
     const bool is_near = show_.is_founded() && !asked.request.emergency && receivers_.at(uid).is_responsive(asked.now);
-    if (std::string doubt = is_near ? receivers_.doubt_of_names(op) : ""; !doubt.empty())
+    if (std::string doubt = is_near ? receivers_.gate().doubt_of_names(op) : ""; !doubt.empty())
       return unavailable(std::move(doubt));
   }
   if (std::string why = obstacle_to(*parts); !why.empty()) return unavailable(std::move(why));
@@ -227,7 +227,7 @@ std::string Requests::who_must_be_heard(const Try& asked, const Parts& parts) co
                            ? "if it is a new request, give it a new id, or run its command without --id"
                            : "if it is a new request, send it with a ticket, or with no id";
   const auto is_this_leaders = [](const auto& it) { return it.second.op.request() != 0 && !it.second.inherited; };
-  for (const Mirror* each : receivers_.those_that_may_have_more()) {
+  for (const Mirror* each : receivers_.freshness().those_that_may_have_more()) {
     const Mirror& mirror = *each;
     const Uid uid = mirror.device().uid;
     const bool has_a_part = parts.size() > 1 && parts.contains(uid);
@@ -277,7 +277,7 @@ std::string Requests::obstacle_to(const Parts& parts) const {
   const std::string& name = receivers_.at(wanted.begin()->first).device().name;
   for (const auto& [uid, patching] : applies.being_patched())
     wanted[uid].insert(patching.streams.begin(), patching.streams.end());
-  return receivers_.room_for(wanted).known ? "" : pending(name);
+  return receivers_.links().room_for(wanted).known ? "" : pending(name);
 }
 
 /// A retry goes to the listed receivers that lack it, and to no others.
@@ -288,7 +288,7 @@ Reply Requests::resume(const Try& asked, const Traces& traces) {
   std::erase_if(listed, [&](Uid uid) { return !receivers_.mirrors().contains(uid); });
   Parts known = intake_.split_retry(asked.request, asked.now);
   if (traces.is_converted) {
-    if (const Mirror* unheard = receivers_.unheard())
+    if (const Mirror* unheard = receivers_.freshness().unheard())
       return unavailable(
           fmt::format("{} may have taken an earlier try, and has not been heard yet", unheard->device().name));
     for (const auto& [uid, op] : known) {
@@ -348,9 +348,10 @@ Reply Requests::reject(const Try& asked, const Rejection& rejection, bool is_by_
     const bool may_have_it = rejection.refusal == Refusal::unknown_name && !is_by_the_show;
     return may_have_it ? unless_taken(rejection.reason, mirror, "has it") : unless_taken(rejection.reason, mirror);
   };
-  if (const Mirror* unheard = is_for_all(asked.request) ? receivers_.unheard() : nullptr) return wait_for(*unheard);
+  if (const Mirror* unheard = is_for_all(asked.request) ? receivers_.freshness().unheard() : nullptr)
+    return wait_for(*unheard);
   for (const auto& [uid, mirror] : receivers_.mirrors()) {
-    if (is_for_all(asked.request) && receivers_.is_cut_off() && mirror.may_have_changed_leader() &&
+    if (is_for_all(asked.request) && receivers_.freshness().is_cut_off() && mirror.may_have_changed_leader() &&
         !mirror.device().removed)
       return wait_for(mirror);
   }

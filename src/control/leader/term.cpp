@@ -19,12 +19,12 @@ Term::Term(const ShowLeader::Context& context, std::vector<Event>& events, const
       receivers_(context.show.plant, context.key_server, events, outcomes_, random.next() | 1),
       requests_(context.show, receivers_, show_, outcomes_),
       retry_at_(now) {
-  receivers_.set_name_check([this](Uid sender) { return show_.vouches_for_names(sender, now_); });
+  receivers_.gate().set_name_check([this](Uid sender) { return show_.vouches_for_names(sender, now_); });
   receivers_.set_apply_check([this](Uid receiver) {
     const Applies& applies = std::as_const(show_).applies();
     return applies.is_being_removed(receiver) || applies.being_patched().contains(receiver);
   });
-  receivers_.set_precedences([this](Uid receiver, std::uint64_t after, proto::Op& version) {
+  receivers_.version().set_precedences([this](Uid receiver, std::uint64_t after, proto::Op& version) {
     std::as_const(show_).applies().add_precedences(receiver, after, version);
   });
 }
@@ -43,7 +43,7 @@ Result<> Term::load(const Contents& store, LocalTime now) {
 }
 
 Leadership Term::leadership() const {
-  const std::string of_tables = receivers_.trouble();
+  const std::string of_tables = receivers_.freshness().trouble();
   const std::string& damage = of_tables.empty() ? damage_ : of_tables;
   return {true, show_.promise(), failure_.empty() ? damage : failure_};
 }
@@ -102,10 +102,11 @@ std::optional<Reply> Term::reply(std::string_view id, LocalTime now) const {
 LocalTime Term::run(bool may_lead, bool may_have_rival, LocalTime now) {
   now_ = now;
   LocalTime next = may_lead ? show_.run(now) : show_.stand_by(now);
-  receivers_.note_cut_off(may_have_rival && !(may_lead && show_.is_attached() && !show_.has_unheard_rival(now)), now);
-  receivers_.note_first_night(show_.is_first_night());
-  receivers_.keep_room_of([this] { return std::as_const(show_).applies().leaving(); });
-  if (receivers_.knows_store_is_old() && !std::exchange(has_old_store_, true)) {
+  receivers_.freshness().note_cut_off(
+      may_have_rival && !(may_lead && show_.is_attached() && !show_.has_unheard_rival(now)), now);
+  receivers_.version().note_first_night(show_.is_first_night());
+  receivers_.links().keep_room_of([this] { return std::as_const(show_).applies().leaving(); });
+  if (receivers_.freshness().knows_store_is_old() && !std::exchange(has_old_store_, true)) {
     memos_.drop_inherited_schedules();
     outcomes_.forget_inherited_recalls();
     events_.emplace_back(leadership());
