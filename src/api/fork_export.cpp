@@ -48,7 +48,7 @@ Result<std::string> export_of(const control::Fork& fork) {
               fmt::format("# {}:{} had a foreign stream that is not known here.\n", node.name, feed.outputs.first + 1);
       }
     }
-    return doubts + to_toml(side);
+    return doubts + to_toml_for_crew(side);
   });
 }
 

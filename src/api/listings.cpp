@@ -269,7 +269,7 @@ void get_export(Service& service, const Call& call) {
     }
     if (!is_show_confirmed && call.text("unconfirmed") != "true") return call.refuse(503, kShowUnconfirmed);
     if (!is_show_confirmed) doubts += "# Most keepers had not confirmed this version of the show.\n";
-    call.responder->respond({200, {{"content-type", "application/toml"}}, doubts + show::to_toml(live)});
+    call.responder->respond({200, {{"content-type", "application/toml"}}, doubts + show::to_toml_for_crew(live)});
   };
   const auto ask = [](ControllerApi& desk) {
     return std::tuple(desk.devices(), has_confirmed_show(desk), why_none_can_confirm(desk));

@@ -10,24 +10,35 @@
 #include <sstream>
 
 #include "control/request.hpp"
+#include "control/table/feed.hpp"
 #include "media/description.hpp"
+#include "media/packetiser.hpp"
 #include "show/added_block.hpp"
 #include "show/backups.hpp"
 #include "show/card_inputs.hpp"
+#include "show/file/defaults.hpp"
 #include "show/file/node_keys.hpp"
 #include "show/identity.hpp"
 #include "show/revise.hpp"
 #include "show/tree.hpp"
 #include "show/units.hpp"
+#include "show/voters.hpp"
 #include "show/words.hpp"
 #include "wire/address_text.hpp"
 
 namespace corvane::show {
 namespace {
 
+enum class Form : std::uint8_t { whole, for_crew, for_apply };
+
 /// toml++ sorts keys, and a listing reads better with each name first, so it is asked only to quote.
 class Listing {
  public:
+  explicit Listing(Form form) : form_(form) {}
+
+  bool is_export() const { return form_ != Form::for_apply; }
+  bool omits_defaults() const { return form_ == Form::for_crew; }
+
   void block(std::string_view heading) { text_ << "\n[[" << heading << "]]\n"; }
 
   template <class T>
@@ -44,6 +55,12 @@ class Listing {
                                     toml::format_flags::allow_unicode_strings);
     }
     text_ << '\n';
+  }
+
+  /// `usual` is what the reader takes when the key is absent.
+  template <class T>
+  void put(std::string_view key, const T& value, const std::type_identity_t<T>& usual) {
+    if (!omits_defaults() || value != usual) put(key, value);
   }
 
   /// `id` is left out if it is zero.
@@ -83,6 +100,7 @@ class Listing {
   std::string text() const { return text_.str(); }
 
  private:
+  Form form_;
   std::ostringstream text_;
 };
 
@@ -97,63 +115,75 @@ void list_cabling(Listing& out, const Show& show, NodeId id) {
   }
 }
 
-void list_node(Listing& out, const Show& show, NodeId id, bool is_export) {
+/// The zone that a node has if the file gives it none.
+std::string inherited_zone(const Show& show, const Node& node) {
+  return node.role == Role::network_switch ? "" : show.nodes[show.links[node.ports.front()].upper.node].zone;
+}
+
+void list_node(Listing& out, const Show& show, NodeId id, bool names_voters) {
+  static const Node usual;
   const Node& node = show.nodes[id];
   out.block(word_for(node.role, kRoleWords));
-  out.put_identity(node.name, node.was, is_export || node.has_written_id ? node.uid : 0, node.birth);
+  out.put_identity(node.name, node.was, out.is_export() || node.has_written_id ? node.uid : 0, node.birth);
   if (!node.box.empty()) out.put("box", node.box);
   const bool is_box = node.role != Role::network_switch && node.role != Role::wall_socket;
   if (is_box && node.box.empty() && !node.earlier_names.empty()) out.put_names("earlier_names", node.earlier_names);
   if (is_box && !node.box_names.empty()) out.put_names("box_names", node.box_names);
   if (node.keeper_in_file) out.put("keeper", *node.keeper_in_file);
   if (node.role == Role::device) out.put("kind", word_for(node.kind, kKindWords));
-  if (!node.zone.empty()) out.put("zone", node.zone);
+  if (!node.zone.empty()) out.put("zone", node.zone, inherited_zone(show, node));
   list_cabling(out, show, id);
   if (node.oscillator.error_ppm) out.put("error_ppm", *node.oscillator.error_ppm);
-  out.put("wander_ppb", node.oscillator.wander_ppb);
+  out.put("wander_ppb", node.oscillator.wander_ppb, usual.oscillator.wander_ppb);
   if (node.role == Role::network_switch) {
-    out.put("ptp", word_for(node.ptp, kPtpWords));
-    out.put("timing_priority", node.timing_priority);
+    out.put("ptp", word_for(node.ptp, kPtpWords), word_for(usual.ptp, kPtpWords));
+    out.put("timing_priority", node.timing_priority, usual.timing_priority);
   }
-  if (node.role == Role::wall_socket) out.put("refuse_clock", node.refuse_clock);
+  if (node.role == Role::wall_socket) out.put("refuse_clock", node.refuse_clock, usual.refuse_clock);
   if (!node.runs_on.empty()) out.put("on", node.runs_on);
   if (node.may_lead) out.put("grandmaster", true);
   if (node.is_grandmaster()) {
-    out.put("priority1", node.priority1);
-    out.put("priority2", node.priority2);
+    out.put("priority1", node.priority1, usual.priority1);
+    out.put("priority2", node.priority2, usual.priority2);
   }
-  if (node.role == Role::grandmaster) out.put("reference", node.reference);
+  if (node.role == Role::grandmaster) out.put("reference", node.reference, usual.reference);
   if (node.role == Role::device) {
     for (const Leg leg : kLegs) {
       if (node.addresses[leg] != wire::Ipv4{})
         out.put(fmt::format("{}_address", name(leg)), wire::dotted(node.addresses[leg]));
     }
-    out.put("outputs", node.outputs);
+    out.put("outputs", node.outputs, usual.outputs);
     if (node.own_latency.value) out.put("latency", *node.own_latency.value);
     if (node.skew_window) out.put("skew_window", *node.skew_window);
-    out.put("delay_samples", node.delay_samples);
+    out.put("delay_samples", node.delay_samples, usual.delay_samples);
     if (node.first_display > 0) out.put("first_display", node.first_display + 1);
     if (node.displays != (node.kind == DeviceKind::led_processor ? file::kMostOutputs : 0))
       out.put("displays", node.displays);
-    out.put("mute_when_unlocked", node.mute_when_unlocked);
+    out.put("mute_when_unlocked", node.mute_when_unlocked, usual.mute_when_unlocked);
     out.put_labels(node.labels);
   }
-  if (keeps_time(node.role) && (is_export || node.voter_in_file)) out.put("voter", node.voter);
+  if (keeps_time(node.role) && (names_voters || node.voter_in_file)) out.put("voter", node.voter);
 }
 
-void list_link(Listing& out, const Link& link) {
+void list_link(Listing& out, const Show& show, const Link& link) {
+  const Link usual = file::usual_link(show.nodes[link.lower.node].role);
+  const auto settings = [](const Link& it) {
+    return std::tie(it.length_m, it.bits_per_second, it.buffer_bytes, it.asymmetry, it.calibration);
+  };
+  const auto rate = [](const Link& it) { return format_bit_rate(static_cast<std::int64_t>(it.bits_per_second)); };
+  if (out.omits_defaults() && settings(link) == settings(usual)) return;
   out.block("link");
   out.put("name", link.name);
-  out.put("length_m", link.length_m);
-  out.put("rate", format_bit_rate(static_cast<std::int64_t>(link.bits_per_second)));
-  out.put("buffer", format_byte_size(link.buffer_bytes));
-  out.put("asymmetry", link.asymmetry);
-  out.put("calibration", link.calibration);
+  out.put("length_m", link.length_m, usual.length_m);
+  out.put("rate", rate(link), rate(usual));
+  out.put("buffer", format_byte_size(link.buffer_bytes), format_byte_size(usual.buffer_bytes));
+  out.put("asymmetry", link.asymmetry, usual.asymmetry);
+  out.put("calibration", link.calibration, usual.calibration);
 }
 
-void list_stream(Listing& out, const Show& show, const Stream& stream, const CardInputs& card_inputs, bool is_export) {
+void list_stream(Listing& out, const Show& show, const Stream& stream, const CardInputs& card_inputs) {
   out.block("stream");
-  out.put_identity(stream.name, stream.was, is_export || stream.has_written_id ? stream.media.uid : 0,
+  out.put_identity(stream.name, stream.was, out.is_export() || stream.has_written_id ? stream.media.uid : 0,
                    stream.media.birth);
   if (stream.ssrc_offset != 0) out.put("ssrc_offset", stream.ssrc_offset);
   if (!has_natural_group(stream)) out.put("group", wire::dotted(stream.media.flows.red.group.address));
@@ -161,7 +191,7 @@ void list_stream(Listing& out, const Show& show, const Stream& stream, const Car
   out.put_labels(stream.labels);
   if (const auto* audio = std::get_if<media::AudioFormat>(&stream.media.format)) {
     out.put("channels", audio->channels);
-    out.put("packet_samples", audio->samples_per_packet);
+    out.put("packet_samples", audio->samples_per_packet, media::audio_format(audio->channels).samples_per_packet);
     if (!card_inputs.empty()) out.put("card_inputs", format_card_inputs(card_inputs));
     if (!stream.wav.empty()) out.put("wav", stream.wav);
     if (stream.feed && stream.feed->buffer) out.put("buffer", *stream.feed->buffer);
@@ -171,7 +201,7 @@ void list_stream(Listing& out, const Show& show, const Stream& stream, const Car
   const auto& video = std::get<media::VideoFormat>(stream.media.format);
   out.put("picture", fmt::format("{}x{}", video.width, video.height));
   out.put("rate", fmt::format("{}/{}", video.rate_numerator, video.rate_denominator));
-  out.put("pacing", word_for(video.pacing, kPacingWords));
+  out.put("pacing", word_for(video.pacing, kPacingWords), word_for(media::VideoFormat{}.pacing, kPacingWords));
 }
 
 /// A plant can have a foreign stream under the name of one of its own, as after a restore. A file cannot.
@@ -200,10 +230,10 @@ void list_route(Listing& out, const Show& show, const Route& route, const std::s
   out.block("route");
   out.put("stream", stream);
   out.put("to", show.nodes[route.receiver].name);
-  out.put("first_channel", route.media.first_channel + 1);
-  out.put("channels", route.media.channels);
+  out.put("first_channel", route.media.first_channel + 1, 1);
+  out.put("channels", int{route.media.channels}, control::channels_of(route.media.stream) - route.media.first_channel);
   out.put("output", route.media.output + 1);
-  out.put("delay_samples", route.media.delay_samples);
+  out.put("delay_samples", route.media.delay_samples, show.nodes[route.receiver].delay_samples);
   if (route.media.stream.dialect)
     out.put_lines("sdp", wire::write_sdp(media::describe_foreign(stream, route.media.stream)));
   const std::optional<media::Backup>& backup = route.media.backup;
@@ -215,45 +245,63 @@ void list_route(Listing& out, const Show& show, const Route& route, const std::s
     out.put_lines("backup_sdp", wire::write_sdp(media::describe_foreign(route.foreign_backup, backup->stream)));
 }
 
-std::string listing_of(const Show& revised, bool is_export) {
-  Show show = without_removed(revised);
-  rename_foreign_namesakes(show);
-  Listing out;
+void list_settings(Listing& out, const Show& show) {
+  static const Show usual;
+  const timing::Profile usual_timing = file::usual_timing(show.timing.standard);
   out.put_identity(show.name, show.was,
                    show.uid == uid_from(show.was.empty() ? show.name : show.was, 0) ? 0 : show.uid);
-  out.put("start", show.start);
+  out.put("start", show.start, file::kUsualStart);
   out.put("latency", show.latency);
   if (show.rehearsal_latency) out.put("rehearsal_latency", *show.rehearsal_latency);
-  out.put("skew_window", show.skew_window);
-  out.put("stamp_noise", show.stamp_noise);
+  out.put("skew_window", show.skew_window, usual.skew_window);
+  out.put("stamp_noise", show.stamp_noise, usual.stamp_noise);
   if (show.timing.standard != timing::Standard::none)
     out.put("ptp_profile", word_for(show.timing.standard, kStandardWords));
-  if (show.timing.log_announce_interval) out.put("log_announce_interval", int{show.timing.log_announce()});
+  if (show.timing.log_announce_interval)
+    out.put("log_announce_interval", int{show.timing.log_announce()},
+            usual_timing.log_announce_interval.value_or(INT8_MAX));
   if (show.timing.time_zone_minutes != 0) out.put("time_zone_minutes", show.timing.time_zone_minutes);
-  out.put("election", word_for(show.timing.election, kElectionWords));
-  if (!is_export && show.voters_in_file) out.put("voters", word_for(*show.voters_in_file, kVotersWords));
+  out.put("election", word_for(show.timing.election, kElectionWords), word_for(usual_timing.election, kElectionWords));
+  if (!out.is_export() && show.voters_in_file) out.put("voters", word_for(*show.voters_in_file, kVotersWords));
   if (show.timing.servo == timing::ServoKind::pi) out.put("servo", word_for(show.timing.servo, kServoWords));
-  out.put("delay_filter", word_for(show.timing.filter, kFilterWords));
-  out.put("ptp_domain", show.timing.domain);
-  out.put("uncalibrated", show.timing.uncalibrated);
+  out.put("delay_filter", word_for(show.timing.filter, kFilterWords), word_for(usual_timing.filter, kFilterWords));
+  out.put("ptp_domain", show.timing.domain, usual_timing.domain);
+  out.put("uncalibrated", show.timing.uncalibrated, usual_timing.uncalibrated);
   if (!show.venue.empty()) out.put("venue", show.venue);
   if (show.surveyed) out.put("surveyed", show.surveyed);
   if (show.timing.grace > 0s) out.put("grace", show.timing.grace);
-  out.put("drift_ppb", show.timing.drift_ppb);
+  out.put("drift_ppb", show.timing.drift_ppb, usual_timing.drift_ppb);
   if (show.groups) out.put_groups(*show.groups);
   if (show.dscp) out.put_marks(*show.dscp);
   if (const auto network = std::ranges::find(show.nodes, true, &Node::undescribed); network != show.nodes.end()) {
-    out.put("defaults.switch.ptp", word_for(network->ptp, kPtpWords));
-    out.put("defaults.switch.timing_priority", network->timing_priority);
+    out.put("defaults.switch.ptp", word_for(network->ptp, kPtpWords),
+            word_for(file::usual_undescribed_ptp(show.timing.election), kPtpWords));
+    out.put("defaults.switch.timing_priority", network->timing_priority, Node{}.timing_priority);
   }
+}
+
+/// True if a file with only the author's `voter` lines would give the show the voters that it has.
+bool has_usual_voters(const Show& show) {
+  Show read = show;
+  for (Node& node : read.nodes) node.voter_in_file = node.voter_in_file ? std::optional(node.voter) : std::nullopt;
+  choose_voters(read, Voters::few);
+  return std::ranges::equal(show.nodes, read.nodes, {}, &Node::voter, &Node::voter);
+}
+
+std::string listing_of(const Show& revised, Form form) {
+  Show show = without_removed(revised);
+  rename_foreign_namesakes(show);
+  Listing out(form);
+  list_settings(out, show);
+  const bool names_voters = form == Form::whole || (form == Form::for_crew && !has_usual_voters(show));
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
-    if (!show.nodes[node].undescribed) list_node(out, show, node, is_export);
+    if (!show.nodes[node].undescribed) list_node(out, show, node, names_voters);
   }
-  for (const Link& link : show.links) list_link(out, link);
+  for (const Link& link : show.links) list_link(out, show, link);
   const std::vector<CardInputs> card_inputs = unusual_card_inputs(show);
   for (const Stream& stream : show.streams) {
     // To an apply, a stream that names none keeps those that it has.
-    list_stream(out, show, stream, is_export ? card_inputs[stream.media.id] : stream.card_inputs, is_export);
+    list_stream(out, show, stream, out.is_export() ? card_inputs[stream.media.id] : stream.card_inputs);
   }
   for (const Route& route : show.routes) list_route(out, show, route, show.name_of(route.media.stream.id));
   for (const auto& [label, route] : show.foreign_routes) list_route(out, show, route, label);
@@ -262,8 +310,10 @@ std::string listing_of(const Show& revised, bool is_export) {
 
 }  // namespace
 
-std::string to_toml(const Show& show) { return listing_of(show, true); }
+std::string to_toml(const Show& show) { return listing_of(show, Form::whole); }
 
-std::string to_toml_for_apply(const Show& file) { return listing_of(file, false); }
+std::string to_toml_for_crew(const Show& show) { return listing_of(show, Form::for_crew); }
+
+std::string to_toml_for_apply(const Show& file) { return listing_of(file, Form::for_apply); }
 
 }  // namespace corvane::show

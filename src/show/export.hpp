@@ -11,7 +11,10 @@ namespace corvane::show {
 /// ids.
 std::string to_toml(const Show& show);
 
-/// The same, for a file on its way to a controller. It says of the voters only what the file's author wrote.
+/// The same show, less every key and link that has its default. This is what a crew exports and edits.
+std::string to_toml_for_crew(const Show& show);
+
+/// The whole listing, for a file on its way to a controller. It says of the voters only what the file's author wrote.
 std::string to_toml_for_apply(const Show& file);
 
 }  // namespace corvane::show

@@ -41,6 +41,7 @@ TEST_P(EveryShow, IsTheSameOnceListed) {
   const Show show = standard(GetParam());
   const Show listed = sound(parse_show(to_toml(show)));
   EXPECT_EQ(to_toml(listed), to_toml(show));
+  EXPECT_EQ(to_toml(sound(parse_show(to_toml_for_crew(show)))), to_toml(show));
   EXPECT_TRUE(std::ranges::equal(listed.nodes, show.nodes, {}, &Node::ports, &Node::ports));
   EXPECT_TRUE(std::ranges::equal(listed.routes, show.routes, {}, &Route::media, &Route::media));
 }

@@ -1,7 +1,10 @@
 // What a sound show file means. tests/blackbox/test_bad_input.py has the unsound ones.
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "base/random.hpp"
+#include "base/text.hpp"
 #include "show/example.hpp"
 #include "show/export.hpp"
 #include "show/names.hpp"
@@ -65,7 +68,8 @@ blue = "spur"
 TEST(ShowFile, APtpProfileGivesDefaultsThatOtherKeysOverruleAndAllAreListed) {
   const auto loaded = [](const std::string& keys) {
     const Show show = parse_show(keys + "\ngrandmaster = [{ name = 'gm' }]", "show.toml", {}).value();
-    EXPECT_EQ(to_toml(parse_show(to_toml(show), "listed.toml", {}).value()), to_toml(show));
+    for (const std::string& listed : {to_toml(show), to_toml_for_crew(show)})
+      EXPECT_EQ(to_toml(parse_show(listed, "listed.toml", {}).value()), to_toml(show));
     const timing::Profile& it = show.timing;
     return std::tuple(int{it.domain}, it.announce_interval(), it.election, int{show.marks().audio});
   };
@@ -180,6 +184,24 @@ pacing = "burst"
 stream = ["wide", "view"]
 to = "far"
 )";
+
+TEST(Export, ForTheCrewHasEverySettingThatIsNoDefault) {
+  const Show show = sound(parse_show(kEverySetting));
+  EXPECT_EQ(to_toml(sound(parse_show(to_toml_for_crew(show)))), to_toml(show));
+}
+
+TEST(Export, ForTheCrewHasNoDefaultAndNoKeyOfTheSimulator) {
+  const std::string text = to_toml_for_crew(sound(parse_show(R"(
+device = [{ name = "desk", kind = "console", grandmaster = true }, { name = "amp", kind = "amplifier" }]
+stream = [{ name = "main", from = "desk", channels = 2 }]
+route = [{ stream = "main", to = "amp" }])")));
+  std::set<std::string> keys;
+  for (const std::string_view line : split(text, '\n')) keys.emplace(line.substr(0, line.find(" = ")));
+  keys.erase("");
+  EXPECT_THAT(keys,
+              testing::UnorderedElementsAre("name", "latency", "[[device]]", "id", "kind", "grandmaster", "outputs",
+                                            "[[stream]]", "from", "channels", "[[route]]", "stream", "to", "output"));
+}
 
 TEST(Export, EverySettingSurvivesARoundTrip) {
   const Show show = sound(parse_show(to_toml(sound(parse_show(kEverySetting)))));

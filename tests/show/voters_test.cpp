@@ -83,6 +83,12 @@ TEST(Voters, StayTheSameThroughSuchAnEditAsTheCommandSendsIt) {
   EXPECT_TRUE(revise(running, parse_show(to_toml(running)).value()));
 }
 
+TEST(Voters, AreNamedInACrewsExportOnlyIfAFileWouldChooseOthers) {
+  EXPECT_EQ(to_toml_for_crew(plant(2)).find("voter"), std::string::npos);
+  const Show running = revise(plant(2), plant(3)).value();
+  EXPECT_EQ(voters_of(parse_show(to_toml_for_crew(running)).value()), voters_of(running));
+}
+
 TEST(Voters, ThatAListingNamesAreNeverAcceptedAndIgnored) {
   Show file = plant(2);
   choose_voters(file, Voters::devices);

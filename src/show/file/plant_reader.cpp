@@ -1,4 +1,5 @@
 // Reads the nodes of a show, and cables them into one tree for each network.
+#include "show/file/defaults.hpp"
 #include "show/file/draft.hpp"
 #include "show/file/limits.hpp"
 #include "show/file/node_keys.hpp"
@@ -293,10 +294,8 @@ Part::Part(Table& top, timing::ElectionKind election)
     if (role.meaning != Role::device) defaults[role.name].node.role = role.meaning;
     for (const Table& block : top.blocks(role.name)) nodes.emplace_back(role.meaning, block);
   }
-  defaults["switch"].link.bits_per_second = 10'000'000'000;
-  // Other makers' boundary clocks need a stock election. Without one, no more is assumed than that PTP gets through.
-  if (!has_switches() && election == timing::ElectionKind::show)
-    defaults["switch"].node.ptp = timing::SwitchKind::unaware;
+  defaults["switch"].link = usual_link(Role::network_switch);
+  if (!has_switches()) defaults["switch"].node.ptp = usual_undescribed_ptp(election);
   top.within("defaults", [&](Table& table) { read_defaults(table, defaults); });
 }
 

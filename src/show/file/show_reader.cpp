@@ -3,6 +3,7 @@
 #include "show/budget.hpp"
 #include "show/card_inputs.hpp"
 #include "show/feeds.hpp"
+#include "show/file/defaults.hpp"
 #include "show/file/draft.hpp"
 #include "show/file/limits.hpp"
 #include "show/file/sites.hpp"
@@ -21,7 +22,6 @@ namespace corvane::show::file {
 namespace {
 
 using media::kLongestLatency;
-constexpr ShowTime kDefaultStart{1'800'000'000'000'000'000};
 
 void check_latency(Table& top, const Show& show, bool from_option) {
   const Duration least = packet_time(show) + show.skew_window;
@@ -96,20 +96,12 @@ void check_loads(const Draft& draft) {
   }
 }
 
-/// A profile gives other keys their defaults, so it is read before them. Both profiles require IEEE 1588's election.
+/// A profile gives other keys their defaults, so it is read before them.
 void read_ptp_profile(Table& top, timing::Profile& timing) {
   top.read("ptp_profile", timing.standard, kStandardWords);
-  int fastest = timing::kLogInterval;
-  int slowest = timing::kLongestLogAnnounceInterval;
-  if (timing.standard != timing::Standard::none) timing.election = timing::ElectionKind::stock;
-  if (timing.standard == timing::Standard::aes67) {
-    timing.log_announce_interval = 1;
-    fastest = 0;
-  } else if (timing.standard == timing::Standard::st2059_2) {
-    timing.domain = 127;
-    timing.log_announce_interval = -2;
-    slowest = 1;
-  }
+  timing = usual_timing(timing.standard);
+  const int fastest = timing.standard == timing::Standard::aes67 ? 0 : timing::kLogInterval;
+  const int slowest = timing.standard == timing::Standard::st2059_2 ? 1 : timing::kLongestLogAnnounceInterval;
   top.read("log_announce_interval", timing.log_announce_interval, fastest, slowest);
   top.read("time_zone_minutes", timing.time_zone_minutes, -12 * 60, 14 * 60);
 }
@@ -158,7 +150,7 @@ void read_settings(Table& top, Show& show) {
         "keys do not belong in the show file; remove this line, run `corvane key new FILE`, and give --key FILE");
   }
   const auto start = top.find("start");
-  show.start = start ? ShowTime{start->date().count()} : kDefaultStart;
+  show.start = start ? ShowTime{start->date().count()} : kUsualStart;
   top.read("latency", show.latency, 0s, kLongestLatency);
   if (top.find("rehearsal_latency"))
     top.read("rehearsal_latency", show.rehearsal_latency.emplace(), show.latency, kLongestLatency);

@@ -44,6 +44,8 @@ void feed_show(Bytes input) {
   const std::string listed = show::to_toml(*show);
   const Result<show::Show> again = show::parse_show(listed, "/nowhere/show.toml");
   CORVANE_ASSERT(again && show::to_toml(*again) == listed);
+  const Result<show::Show> exported = show::parse_show(show::to_toml_for_crew(*show), "/nowhere/show.toml");
+  CORVANE_ASSERT(exported && show::to_toml(*exported) == listed);
 }
 
 Inputs shows() {
