@@ -15,6 +15,13 @@ constexpr std::string_view kFirstSteps = R"(
   corvane fault cut link=field-red.up      break it
   corvane route add --help                 every command has examples)";
 
+constexpr std::string_view kFirstStepsOnARack = R"(
+  corvane plan gig.toml                    check a show file
+  corvane run desk gig.toml eth0 eth1      run one of its boxes: red is eth0, and blue is eth1
+  corvane status --watch                   in another terminal: is it safe?
+  corvane route add talkback wedge-1:2     patch it
+  corvane route add --help                 every command has examples)";
+
 /// A command shows the lines that begin with its own words. The names are those of shows/club.toml.
 constexpr std::string_view kExamples = R"(
 corvane rehearse shows/club.toml scenarios/bad-night.toml --out out/night
@@ -156,9 +163,11 @@ std::string words_of(const CLI::App& command) {
   return (command.get_parent() ? words_of(*command.get_parent()) : "") + command.get_name() + " ";
 }
 
-std::string footer_of(const std::string& words) {
+std::string footer_of(const std::string& words, bool has_laboratory) {
   std::string footer;
   for (const std::string_view line : split(kExamples, '\n')) {
+    const bool needs_laboratory = line.find("scenarios/") != line.npos || line.find("--measure") != line.npos;
+    if (needs_laboratory && !has_laboratory) continue;
     if (fmt::format("{} ", line).starts_with(words)) footer += fmt::format("\n  {}", line);
   }
   if (footer.empty()) return std::string(kStandIn);
@@ -168,26 +177,29 @@ std::string footer_of(const std::string& words) {
   return "Examples:" + footer;
 }
 
-void add_footers(CLI::App& parent) {
+void add_footers(CLI::App& parent, bool has_laboratory) {
   for (CLI::App* command : parent.get_subcommands({})) {
-    command->footer(footer_of(words_of(*command)));
-    add_footers(*command);
+    const bool is_absent = command->get_group().empty();
+    command->footer(is_absent ? "Install the package corvane-lab for this command."
+                              : footer_of(words_of(*command), has_laboratory));
+    add_footers(*command, has_laboratory);
   }
 }
 
-std::string where_to_read_on() {
+std::string where_to_read_on(bool has_laboratory) {
+  const std::string_view page = has_laboratory ? "docs/lab/guide.md" : "docs/manual/first-sound.md";
   std::error_code unknown;
   const auto share = std::filesystem::read_symlink("/proc/self/exe", unknown).parent_path().parent_path() / "share";
-  if (!exists(share / "corvane", unknown)) return "Begin with docs/lab/guide.md.";
-  return fmt::format("shows/ and scenarios/ are in {0}/corvane. Begin with {0}/doc/corvane/docs/lab/guide.md.",
-                     share.string());
+  if (!exists(share / "corvane", unknown)) return fmt::format("Begin with {}.", page);
+  return fmt::format("Example files are in {0}/corvane. Begin with {0}/doc/corvane/{1}.", share.string(), page);
 }
 
 }  // namespace
 
-void add_examples(CLI::App& program) {
-  add_footers(program);
-  program.footer(fmt::format("Examples:{}\n{}", kFirstSteps, where_to_read_on()));
+void add_examples(CLI::App& program, bool has_laboratory) {
+  add_footers(program, has_laboratory);
+  program.footer(fmt::format("Examples:{}\n{}", has_laboratory ? kFirstSteps : kFirstStepsOnARack,
+                             where_to_read_on(has_laboratory)));
 }
 
 Exit explain(const CLI::App& program, const CLI::ParseError& error) {
@@ -195,7 +207,9 @@ Exit explain(const CLI::App& program, const CLI::ParseError& error) {
   const CLI::App* command = &program;
   while (!command->get_subcommands().empty()) command = command->get_subcommands().front();
   std::vector<std::string_view> choices;
-  for (const CLI::App* each : command->get_subcommands({})) choices.push_back(each->get_name());
+  for (const CLI::App* each : command->get_subcommands({})) {
+    if (!each->get_group().empty()) choices.push_back(each->get_name());
+  }
 
   if (choices.empty()) {
     fmt::print(stderr, "corvane: {}\n`{}--help` has examples.\n", error.what(), words_of(*command));

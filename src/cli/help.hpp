@@ -6,7 +6,7 @@
 namespace corvane::cli {
 
 /// To the program and to every command under it, once they have all been declared.
-void add_examples(CLI::App& program);
+void add_examples(CLI::App& program, bool has_laboratory);
 
 /// Prints the help that was asked for, or the mistake and its fix.
 Exit explain(const CLI::App& program, const CLI::ParseError& error);

@@ -97,18 +97,19 @@ int finish(Result<Exit> result) {
   return static_cast<int>(result.value_or(Exit::bad_input));
 }
 
-/// Becomes the laboratory's program, if that is installed beside this one and has more to offer for the command.
+/// Becomes the laboratory's program, if that is installed beside this one and has more to offer: for the command, or in
+/// its list of commands.
 void hand_over_to_laboratory(char** argv) {
-  const std::string_view name = argv[1];
+  const std::string_view name = argv[1] ? argv[1] : "";
   const auto command = std::ranges::find(kCommands, name, &Command::name);
-  if (command == kCommands.end()) return;
-  if (command->declare && name != "plan" && (name != "device" || !is_test_signal_asked_for())) return;
+  const bool is_ours = command != kCommands.end() && command->declare;
+  if (is_ours && name != "plan" && (name != "device" || !is_test_signal_asked_for())) return;
   std::error_code unknown;
   execv(std::filesystem::read_symlink("/proc/self/exe", unknown).replace_filename("corvane-lab").c_str(), argv);
 }
 
 Action declare_absent(CLI::App& options) {
-  options.allow_extras();
+  options.allow_extras()->group("");  // hidden from --help
   return [name = options.get_name()]() -> Result<Exit> {
     return fail("`corvane {}` is part of the laboratory; install the package corvane-lab", name);
   };
@@ -129,12 +130,12 @@ std::vector<Command> commands_with(const LaboratoryCommands& laboratory, std::st
 }  // namespace
 
 int run(int argc, char** argv, const LaboratoryCommands& laboratory) {
-  if (laboratory.empty() && argc > 1) hand_over_to_laboratory(argv);
+  if (laboratory.empty() && argc > 0) hand_over_to_laboratory(argv);
   exit_plainly_if_output_fails();
   CLI::App app{"Live audio and video over two networks, in step to the sample.", "corvane"};
   const Action chosen = declare_commands(app, commands_with(laboratory, argc > 1 ? argv[1] : ""));
   app.set_version_flag("--version", "corvane " CORVANE_VERSION);
-  add_examples(app);
+  add_examples(app, !laboratory.empty());
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

@@ -1,5 +1,6 @@
 """The program that a rack installs, which has no laboratory and no test signal."""
 
+import re
 import subprocess
 from pathlib import Path
 
@@ -36,3 +37,10 @@ def test_it_plans_a_show_and_names_the_package_that_can_rehearse_it():
     assert "latency" in subprocess.check_output([RACK, "plan", CLUB], text=True).lower()
     refused = subprocess.run([RACK, "rehearse", CLUB, "--sim"], capture_output=True, text=True)
     assert refused.returncode == 2 and "install the package corvane-lab" in refused.stderr
+
+
+def test_its_help_has_no_command_of_the_laboratory():
+    text = subprocess.check_output([RACK, "--help"], text=True)
+    listed = set(re.findall(r"^  (?:corvane )?([\w-]+) ", text, re.M))
+    assert {"run", "status", "switch"} <= listed and not listed & {"rehearse", "check", "up", "fault", "crew", "wall"}
+    assert "--measure" not in subprocess.check_output([RACK, "plan", "--help"], text=True)
