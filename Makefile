@@ -8,10 +8,10 @@ PYTEST = CORVANE=$(abspath $(BUILD))/corvane $(PYTHON) -m pytest
 # At idle priority, or it would keep the processes of a lockstep run waiting at every step.
 TIDY = chrt --idle 0 cmake --build $(BUILD) -j $(JOBS) --target tidy -- -k 0
 ROOMY = $(shell [ $(JOBS) -ge 8 ] && echo yes)
-BUILT = --no-print-directory --assume-old=everything
+BUILT = --no-print-directory --assume-old=everything --assume-old=with-tests
 SOURCES = $(shell find $(wildcard src lab tests bench) -name '*.[ch]pp')
 
-.PHONY: corvane everything packages install deb demo test lint tidy unit blackbox realtime soak defects audit promises fuzz sanitize format clean
+.PHONY: corvane everything packages with-tests install deb demo test lint tidy unit blackbox realtime soak defects audit promises fuzz sanitize format clean
 ifndef SIDE_BY_SIDE
 .NOTPARALLEL:
 endif
@@ -19,14 +19,19 @@ endif
 corvane: $(BUILD)/build.ninja
 	cmake --build $(BUILD) -j $(JOBS) --target programs
 
-everything: $(BUILD)/build.ninja
+everything: with-tests
 	cmake --build $(BUILD) -j $(JOBS)
 
 packages:
 	@tools/install-packages
 
-$(BUILD)/build.ninja: | packages
-	cmake -S . -B $(BUILD) -G Ninja
+$(BUILD)/build.ninja:
+	@tools/install-packages packages.txt
+	cmake -S . -B $(BUILD) -G Ninja -DBUILD_TESTING=OFF
+
+with-tests: packages
+	@grep -qsx BUILD_TESTING:BOOL=ON $(BUILD)/CMakeCache.txt && [ -f $(BUILD)/build.ninja ] || \
+	  cmake -S . -B $(BUILD) -G Ninja -DBUILD_TESTING=ON
 
 # Left by sudo, CMake's list of the files would be root's, and would stop the user's next `make deb` or `make test`.
 install: corvane
@@ -36,23 +41,25 @@ install: corvane
 deb: corvane
 	cd $(BUILD) && cpack
 
+# At a terminal the show plays until Ctrl-C. In a script it ends by itself.
+DEMO_SECONDS ?= $$([ -t 0 ] && echo 0 || echo 30)
 demo: corvane
 	@echo "A bad night at the club, in lockstep at 4 ms: time waits for the slowest process, so any machine gives this verdict."
 	$(BUILD)/corvane rehearse shows/club.toml scenarios/bad-night.toml --lockstep --out out/bad-night
-	@echo; echo "That was in lockstep, which says nothing about speed. Now, what this machine needs on the wall clock:"
-	$(BUILD)/corvane plan shows/club.toml --measure --for 30
+	@echo; echo "That was in lockstep, which says nothing about speed. Now the same club, as the nodes that a crew installs:"
+	@timeout --foreground --preserve-status --signal=INT $(DEMO_SECONDS) $(BUILD)/corvane up shows/club.toml --installed
 
 # Each of the three ends on a few long jobs, so together they waste fewer cores. Each prints when it has finished.
 test: everything
 	@$(MAKE) $(BUILT) --jobs=$(if $(ROOMY),3,1) --output-sync=target SIDE_BY_SIDE=yes lint unit blackbox
 
-lint: $(BUILD)/build.ninja
+lint: with-tests
 	@clang-format --dry-run --Werror $(SOURCES)
 	cmake --build $(BUILD) --target console_types
 	$(PYTHON) tools/lint-scripts
 	@$(if $(ROOMY),$(TIDY),echo 'SKIPPED clang-tidy: it takes an hour of processor time. `make tidy` runs it')
 
-tidy: $(BUILD)/build.ninja
+tidy: with-tests
 	$(TIDY)
 
 unit: everything
@@ -75,10 +82,10 @@ soak: everything
 	TEST_VOTERS=few $(PYTEST) -m 'not realtime and not soak' -n $(JOBS) --dist loadgroup $(call blackbox_files,rehearse rig_nights \
 	  changeover show_edits boxes kept_disks restore second_night backup_source outputs show_day short_blackout)
 
-audit: corvane
+audit: packages corvane
 	cd tests/audit && CORVANE_VOTERS=devices CORVANE=$(abspath $(BUILD))/corvane $(PYTHON) -m outside all
 
-promises: corvane
+promises: packages corvane
 	cd tests/audit && CORVANE=$(abspath $(BUILD))/corvane $(PYTHON) -m promises all
 
 # Instrumented builds, by clang: build-address (with undefined behaviour, and libFuzzer's counters) and build-thread.
