@@ -168,7 +168,7 @@ The changelog grew by a line for each fix, to 12,000 words, and a crew could no 
 - A desk with many mono routes no longer spends more on a late packet than on one in time.
 - A card with periods of 1,024 frames or more stays marked after an xrun until it is within two samples.
 - `stream add --sdp` or `--sap`, `sdp` in a `[[stream]]`, and the console [take in a feed from another clock](../docs/manual/feeds.md), also by unicast. One device resamples it, and it plays for ever.
-- `--red` and `--blue` take the path of a switch's [memory port](../docs/manual/memory-ports.md). Such a node needs no interface, namespace or privilege.
+- `--red` and `--blue` take the path of a switch's [memory port](../docs/manual/switch.md). Such a node needs no interface, namespace or privilege.
 - A device with no sound card or program [sleeps through its packets](../docs/design/media.md#rests) for part of a latency of 5 ms or more, which takes about two thirds off its first lane's cost.
 - A sender whose packet ring had been outgrown no longer has each outgoing frame copied for that ring.
 - [`corvane switch`](../docs/manual/switch.md) is part of the rack's program. It runs the switches of one network, for nodes on the same machine and on real interfaces.

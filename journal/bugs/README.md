@@ -814,3 +814,4 @@ The [known issues](../../docs/reference/known-issues.md) are those that are open
 | [bug-withdrawal-says-an-unarmed-receiver-switched](bug-withdrawal-says-an-unarmed-receiver-switched.md) | A withdrawal said that a receiver had switched, though it never had the cue |
 | [bug-withdrawal-unnamed-without-show-time](bug-withdrawal-unnamed-without-show-time.md) | A withdrawal did not name a receiver that had switched |
 | [bug-woken-controller-obeyed-an-old-osc-mute](bug-woken-controller-obeyed-an-old-osc-mute.md) | A controller that woke obeyed an old OSC mute |
+| [bug-deaf-card-that-serves](bug-deaf-card-that-serves.md) | A node whose card stamps no arrivals never fell back, if it started before its grandmaster |

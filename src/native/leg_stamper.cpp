@@ -153,11 +153,17 @@ void LegStamper::compare_clocks(bool has_event_messages) {
   if (has_event_messages && card_ && state_ == StampState::card) read_card();
 }
 
-// A card may stamp one type of message and not the other, so only the type that this port needs is watched.
+// A card may stamp one type of message and not the other, so only the type that this port needs shows that it works.
+// A port that serves still needs Syncs, or it could never yield to a better clock.
 std::optional<TrueTime> LegStamper::time_arrival(const Stamped& stamped, TrueTime now) {
   const bool serves = sync_sent_at_ && now - *sync_sent_at_ < 1s;
-  if (card_ && is_of_type(stamped.datagram.payload, serves ? Type::delay_req : Type::sync))
-    card_->clock.could_have_made(stamped.by_card) ? card_->arrivals.note_stamp(now) : card_->arrivals.note_missed(now);
+  if (!card_) return event_time(stamped);
+  const bool is_needed = is_of_type(stamped.datagram.payload, serves ? Type::delay_req : Type::sync);
+  if (card_->clock.could_have_made(stamped.by_card)) {
+    if (is_needed) card_->arrivals.note_stamp(now);
+  } else if (is_needed || is_of_type(stamped.datagram.payload, Type::sync)) {
+    card_->arrivals.note_missed(now);
+  }
   return event_time(stamped);
 }
 

@@ -295,6 +295,18 @@ TEST(ACardThatFails, GivesWayToTheKernelWhichGivesTimeButNoLockAndIsUsedAgainWhe
   }
 }
 
+TEST(ACardThatStampsNoArrivals, GivesWayThoughItsNodeBeganToServeBeforeTheGrandmasterCame) {
+  Plant plant(1);
+  for (const Leg leg : kLegs) plant.hosts[1].machine.cards[leg].stamps_arrivals = false;
+  plant.hosts[0].carrier = plant.hosts[2].carrier = {false, false};
+  plant.start();
+  plant.run_for(4s);
+  plant.hosts[0].carrier = {true, true};
+  plant.run_for(10s);
+  EXPECT_EQ(plant.hosts[1].stampers.red->state(), StampState::no_stamps);
+  EXPECT_EQ(plant.hosts[1].status().grandmaster, plant.hosts[0].status().grandmaster);
+}
+
 TEST(ACardsClock, WhoseReadingsScatterWithinTheirWindowIsNotTakenToHaveStepped) {
   TrueTime now = TrueTime{} + 1s;
   ModelledCards machine(now, Random(1));
