@@ -20,6 +20,10 @@ if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64 AND CMAKE_CXX_COMPILER_ID STREQUAL GNU
   add_compile_options(-mstringop-strategy=libcall -march=x86-64-v2)
 endif()
 
+if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND CMAKE_CXX_COMPILER_VERSION VERSION_GREATER_EQUAL 13)
+  # These versions warn of paths that cannot run, even inside their own std::vector. The sanitizers check bounds.
+  add_compile_options(-Wno-array-bounds)
+endif()
 if(CMAKE_CXX_COMPILER_ID STREQUAL Clang)
   # Clang 14 misses a capture that only a generic lambda uses, and dislikes the braces that std::array elides.
   add_compile_options(-Wno-unused-lambda-capture -Wno-missing-braces)
