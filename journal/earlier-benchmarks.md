@@ -651,3 +651,7 @@ On a machine to itself, a page was usable in 0.3 to 0.7 s, and five consoles kep
 ([one run](earlier-benchmarks.md#stenholt-at-100-ms-since-the-baseline)). On a shared host the plant had gaps without them, and many more with them.
 `WALL_CLOCK=1 bench/console --patches 20` times another client's patch until it is drawn. On an overloaded host the median was 143 ms in the matrix
 and 191 ms beside a desk's meters, and the worst 404 ms ([one run](what-if.md#how-soon-a-patch-shows)).
+
+## The seeds of 0.2.0's simulated figures
+
+At `b3dfae41`, `bench/clock-figures 4` drew 587551615, 1164200210, 2108144556 and 4212679808. Stenholt's bad night in the simulator drew 2929867477, 4259392823 and 2012219337.
