@@ -6,7 +6,7 @@ file(CONFIGURE OUTPUT libcorvane.map CONTENT "CORVANE_0 { global: corvane_*; loc
 add_library(libcorvane SHARED src/library/corvane.cpp)
 set_target_properties(libcorvane PROPERTIES OUTPUT_NAME corvane EXPORT_NAME corvane VERSION ${PROJECT_VERSION} SOVERSION 0)
 target_include_directories(libcorvane SYSTEM PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<INSTALL_INTERFACE:include>)
-target_link_libraries(libcorvane PRIVATE corvane_cli)
+target_link_libraries(libcorvane PRIVATE corvane_launch)
 # The log's thread never ends, so the library must stay loaded.
 target_link_options(libcorvane PRIVATE
   -Wl,--version-script=${PROJECT_BINARY_DIR}/libcorvane.map,--no-undefined,--as-needed,-z,nodelete)

@@ -8,7 +8,7 @@ if(CORVANE_SANITIZER STREQUAL address)
   # An index that is wrong but stays inside its allocation is invisible to AddressSanitizer.
   add_compile_definitions(_GLIBCXX_ASSERTIONS)
   # Clang 14 cannot assemble this one check inside a coroutine.
-  file(GLOB coroutines src/api/http/*.cpp)
+  file(GLOB coroutines src/http/*.cpp)
   set_source_files_properties(${coroutines} PROPERTIES COMPILE_OPTIONS -fno-sanitize=function)
 elseif(CORVANE_SANITIZER STREQUAL thread)
   set(instruments -fsanitize=thread)

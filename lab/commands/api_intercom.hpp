@@ -8,8 +8,8 @@
 #include <mutex>
 #include <thread>
 
-#include "api/http/client.hpp"
 #include "cli/controller_arguments.hpp"
+#include "http/client.hpp"
 #include "rig/settings.hpp"
 #include "worlds/intercom.hpp"
 

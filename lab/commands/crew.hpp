@@ -1,7 +1,7 @@
 // `corvane crew`: makes a scenario's requests of a deployed plant, through its API.
 #pragma once
 
-#include "cli/command.hpp"
+#include "launch/command.hpp"
 
 namespace corvane::cli {
 

@@ -1,7 +1,7 @@
 // `corvane fault`: does to a running plant what a line of a scenario would.
 #pragma once
 
-#include "cli/command.hpp"
+#include "launch/command.hpp"
 
 namespace corvane::cli {
 

@@ -3,8 +3,8 @@
 
 #include <string>
 
-#include "cli/command.hpp"
 #include "control/keyring.hpp"
+#include "launch/command.hpp"
 #include "rig/fleet/machine_slot.hpp"
 
 namespace corvane::cli {

@@ -1,8 +1,8 @@
 // `corvane plan --measure`: tries a show on this machine, and recommends a latency.
 #pragma once
 
-#include "cli/command.hpp"
 #include "commands/plant_arguments.hpp"
+#include "launch/command.hpp"
 
 namespace corvane::cli {
 

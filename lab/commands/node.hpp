@@ -1,7 +1,7 @@
 // `corvane device`, `switch`, `grandmaster`, `controller` and `wall`, as a rehearsal starts them.
 #pragma once
 
-#include "cli/command.hpp"
+#include "launch/command.hpp"
 
 namespace corvane::cli {
 

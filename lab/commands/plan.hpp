@@ -1,7 +1,7 @@
 // `corvane plan` with the laboratory's additions: scenarios, and the machines that a rig needs.
 #pragma once
 
-#include "cli/command.hpp"
+#include "launch/command.hpp"
 
 namespace corvane::cli {
 

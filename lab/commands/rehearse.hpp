@@ -1,7 +1,7 @@
 // `corvane rehearse`: plays a scenario on a show, in the rig or in the sim, and judges the evidence.
 #pragma once
 
-#include "cli/command.hpp"
+#include "launch/command.hpp"
 
 namespace corvane::cli {
 

@@ -1,7 +1,7 @@
 // `corvane switch` in the laboratory's program: a rack's, a rehearsal's with probes, or a node of the rig.
 #pragma once
 
-#include "cli/command.hpp"
+#include "launch/command.hpp"
 
 namespace corvane::cli {
 

@@ -1,7 +1,7 @@
 // `corvane up`: runs a plant in the rig until Ctrl-C.
 #pragma once
 
-#include "cli/command.hpp"
+#include "launch/command.hpp"
 
 namespace corvane::cli {
 

@@ -5,7 +5,7 @@
 #include <filesystem>
 #include <vector>
 
-#include "api/http/message.hpp"
+#include "http/message.hpp"
 
 namespace corvane::api {
 

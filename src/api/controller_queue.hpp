@@ -4,8 +4,8 @@
 #include <deque>
 #include <mutex>
 
-#include "api/http/server.hpp"
 #include "control/controller_api.hpp"
+#include "http/server.hpp"
 
 namespace corvane::api {
 

@@ -1,8 +1,8 @@
 #include "api/file_change.hpp"
 
-#include "api/base64.hpp"
 #include "api/views.hpp"
 #include "control/limits.hpp"
+#include "http/base64.hpp"
 #include "patch_files/file_steps.hpp"
 
 namespace corvane::api {
@@ -83,7 +83,7 @@ void with_plant(Service& service, const Call& call, bool needs_scenes, Routes ro
 std::string bytes_in(Object& body) {
   const std::optional<std::string> encoded = body.text("base64");
   if (!encoded) return body.need("text", body.text("text"));
-  std::optional<std::string> bytes = from_base64(*encoded);
+  std::optional<std::string> bytes = http::from_base64(*encoded);
   if (!bytes) body.reject("base64", "is not base64");
   return std::move(*bytes);
 }

@@ -4,8 +4,8 @@
 #include <nlohmann/json.hpp>
 #include <optional>
 
-#include "api/http/message.hpp"
 #include "base/time.hpp"
+#include "http/message.hpp"
 
 namespace corvane::api {
 

@@ -1,6 +1,6 @@
 #include "api/plant_views.hpp"
 
-#include "api/base64.hpp"
+#include "http/base64.hpp"
 
 #include "assembly/status_json.hpp"
 #include "show/words.hpp"
@@ -193,7 +193,7 @@ Json view_of(const media::Reading& reading) {
                           ? Json()
                           : Json{{"width", picture.width},
                                  {"height", picture.height},
-                                 {"ycbcr", base64(std::string(picture.pixels.begin(), picture.pixels.end()))}}}};
+                                 {"ycbcr", http::base64(std::string(picture.pixels.begin(), picture.pixels.end()))}}}};
 }
 
 }  // namespace corvane::api

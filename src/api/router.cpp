@@ -1,7 +1,7 @@
 #include "api/router.hpp"
 
-#include "api/http/response_filter.hpp"
 #include "base/text.hpp"
+#include "http/response_filter.hpp"
 #include "os/local_user.hpp"
 
 namespace corvane::api {

@@ -5,8 +5,8 @@
 
 #include "api/access.hpp"
 #include "api/guess_limit.hpp"
-#include "api/http/server.hpp"
 #include "api/json.hpp"
+#include "http/server.hpp"
 
 namespace corvane::api {
 

@@ -1,7 +1,7 @@
 // `corvane alarm`: lists the alarms with what to do about each, and shelves them.
 #pragma once
 
-#include "cli/command.hpp"
+#include "launch/command.hpp"
 
 namespace corvane::cli {
 

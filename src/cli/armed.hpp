@@ -1,7 +1,7 @@
 // `corvane armed`: lists the changes that wait for their time, and withdraws one.
 #pragma once
 
-#include "cli/command.hpp"
+#include "launch/command.hpp"
 
 namespace corvane::cli {
 

@@ -1,7 +1,7 @@
 // `corvane box`: the boxes that have appeared on the networks, and bringing one into the show.
 #pragma once
 
-#include "cli/command.hpp"
+#include "launch/command.hpp"
 
 namespace corvane::cli {
 

@@ -12,6 +12,7 @@
 #include "base/text.hpp"
 #include "control/show/show_leader.hpp"
 #include "control/stored.hpp"
+#include "launch/node_command.hpp"
 #include "show/document.hpp"
 #include "show/identity.hpp"
 #include "store/etcd.hpp"
@@ -189,11 +190,6 @@ std::vector<NodeId> controllers_of(const show::Show& show) {
   return controllers;
 }
 
-void ControllerArguments::declare_insecure(CLI::App& options) {
-  options.add_flag("--insecure", insecure, "Start though a key or another guard against strangers is missing")
-      ->envname("CORVANE_INSECURE");
-}
-
 void ControllerArguments::declare(CLI::App& options, bool one_controller) {
   const auto add = [&](const char* name, std::string& value, const char* type, const std::string& help) {
     return options.add_option(name, value, help)->type_name(type)->group("The controller's");
@@ -221,7 +217,7 @@ void ControllerArguments::declare(CLI::App& options, bool one_controller) {
       ->needs(listens);
   add("--osc-passcode", osc_passcode, "FILE", "The word that begins each OSC address. Needed with --osc")
       ->needs(listens);
-  declare_insecure(options);
+  declare_insecure(options, insecure);
   add("--tokens", tokens, "FILE",
       "Lines of `viewer|operator NAME TOKEN [zone=ZONE,...]`. Needed to listen beyond loopback");
   CLI::Option* certificate = add("--tls-cert", tls_certificate, "FILE",

@@ -4,9 +4,9 @@
 #include <string>
 #include <vector>
 
-#include "api/http/client.hpp"
 #include "assembly/controller_services.hpp"
-#include "cli/command.hpp"
+#include "http/client.hpp"
+#include "launch/command.hpp"
 
 namespace corvane::cli {
 
@@ -45,9 +45,6 @@ struct ControllerArguments {
 
   /// For `corvane controller`, or else for a command that starts a show's controllers.
   void declare(CLI::App& options, bool one_controller);
-
-  /// The one option that other nodes take too.
-  void declare_insecure(CLI::App& options);
 
   std::filesystem::path own_store{};  ///< a service's, whether or not it was given another
 

@@ -3,9 +3,9 @@
 
 #include <vector>
 
-#include "api/http/client.hpp"
 #include "api/time_of_day.hpp"
 #include "cli/remote.hpp"
+#include "http/client.hpp"
 
 namespace corvane::cli {
 

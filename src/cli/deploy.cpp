@@ -4,13 +4,13 @@
 
 #include <memory>
 
-#include "cli/config_file.hpp"
 #include "cli/node.hpp"
 #include "cli/plan.hpp"
 #include "cli/show_options.hpp"
 #include "deploy/folder.hpp"
 #include "deploy/tree.hpp"
 #include "deploy/trunk_loads.hpp"
+#include "launch/config_file.hpp"
 #include "show/words.hpp"
 
 namespace corvane::cli {

@@ -1,7 +1,7 @@
 // `corvane deploy`: writes the settings, keys and services that each machine of a show needs.
 #pragma once
 
-#include "cli/command.hpp"
+#include "launch/command.hpp"
 
 namespace corvane::cli {
 

@@ -1,7 +1,7 @@
 // What --help says below the options, and what is said of a command line that makes no sense.
 #pragma once
 
-#include "cli/command.hpp"
+#include "launch/command.hpp"
 
 namespace corvane::cli {
 

@@ -1,7 +1,7 @@
 // `corvane key`: makes and changes a show's keys, and says how far a change has come.
 #pragma once
 
-#include "cli/command.hpp"
+#include "launch/command.hpp"
 
 namespace corvane::cli {
 

@@ -1,7 +1,7 @@
 // `corvane lead`: the crew's command to a controller with a store of its own to take over.
 #pragma once
 
-#include "cli/command.hpp"
+#include "launch/command.hpp"
 
 namespace corvane::cli {
 

@@ -1,7 +1,7 @@
 // `corvane log`: who changed what.
 #pragma once
 
-#include "cli/command.hpp"
+#include "launch/command.hpp"
 
 namespace corvane::cli {
 

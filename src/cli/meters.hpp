@@ -1,7 +1,7 @@
 // `corvane meters`: the levels at one device's inputs and outputs.
 #pragma once
 
-#include "cli/command.hpp"
+#include "launch/command.hpp"
 
 namespace corvane::cli {
 

@@ -1,7 +1,7 @@
 // `corvane network-test`: is a venue's network fit for a show?
 #pragma once
 
-#include "cli/command.hpp"
+#include "launch/command.hpp"
 
 namespace corvane::cli {
 

@@ -1,14 +1,48 @@
 #include "cli/node.hpp"
 
+#include <atomic>
 #include <csignal>
 #include <memory>
 
-#include "cli/config_file.hpp"
-#include "cli/controller_arguments.hpp"
-#include "cli/log_sink.hpp"
-#include "cli/native.hpp"
+#include "cli/service_notifier.hpp"
 
 namespace corvane::cli {
+namespace {
+
+std::atomic<int> interrupted = 0;  // the signal may come on any thread
+std::atomic<bool> accepts_cables = false;
+
+class GivenController final : public ControllerSetup {
+ public:
+  ControllerArguments arguments;
+
+  void keep_files_in(const std::filesystem::path& folder) override { arguments.keep_files_in(folder); }
+  std::filesystem::path state_file(const std::string& controller) const override {
+    return arguments.state_file(controller);
+  }
+  Contents peek(const show::Show& show) const override { return peek_at(arguments, show); }
+  Result<std::string> check(const show::Show& show, NodeId node) const override {
+    return arguments.check(show, node).map(address_for_others);
+  }
+  Result<std::unique_ptr<assembly::ControllerServices>> open(const show::Show& show, NodeId node,
+                                                             assembly::DiskFate fate) const override {
+    return arguments.open(show, node, fate);
+  }
+};
+
+Result<> run_until_stopped(const RunNative& run, const assembly::Boot& boot, native::Options options) {
+  for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { interrupted = 1; });
+  // A show with no controller has no other way to be given `accept-cable`.
+  std::signal(SIGUSR1, [](int) { accepts_cables = true; });
+  options.accepts_cables = &accepts_cables;
+  ServiceNotifier notifier;
+  return run(boot, options, [] {
+    note_progress();
+    return interrupted != 0;
+  });
+}
+
+}  // namespace
 
 bool is_test_signal_asked_for() {
   const char* value = std::getenv("CORVANE_TEST_SIGNAL");
@@ -18,34 +52,24 @@ bool is_test_signal_asked_for() {
 Action declare_node(CLI::App& options) { return declare_node_with(options, {}); }
 
 Action declare_node_with(CLI::App& options, const NodeHooks& hooks) {
-  auto name = std::make_shared<std::string>();
-  options.add_option("NAME", *name, "The node's name in its show");
-  auto controller = std::make_shared<ControllerArguments>();
+  const auto controller = std::make_shared<GivenController>();
+  ControllerArguments& arguments = controller->arguments;
   if (options.get_name() == "controller" || options.get_name() == "run") {
-    controller->declare(options, true);
+    arguments.declare(options, true);
   } else if (hooks.run_native) {
-    controller->declare_insecure(options);
+    declare_insecure(options, arguments.insecure);
   }
-  const assembly::OpenServices open_services = std::bind_front(&ControllerArguments::open, controller);
-  const NativeAction native =
-      hooks.run_native ? declare_native(options, open_services, hooks.run_native, hooks.owns_process) : nullptr;
-  auto config = std::make_shared<std::filesystem::path>();
-  if (native) {
-    options.add_option("--config", *config, "A TOML file of these options, such as red = \"eth0\", and of its name")
-        ->type_name("FILE")
-        ->configurable(false);
+  NodeCommand command{.controller = controller, .insecure = {controller, &arguments.insecure}};
+  if (hooks.run_native) command.run = std::bind_front(run_until_stopped, hooks.run_native);
+  if (hooks.run_modelled) {
+    command.run_modelled = [run = hooks.run_modelled, controller](const std::string& name) {
+      return run(name, controller->arguments);
+    };
   }
-  return [name, hooks, native, controller, config, &options]() -> Result<Exit> {
+  return [action = declare_node_command(options, std::move(command))] {
     // Libraries write their own complaints to the standard error, whose reader may have gone.
-    if (hooks.owns_process) std::signal(SIGPIPE, SIG_IGN);
-    LogSink::install(hooks.owns_process ? STDOUT_FILENO : STDERR_FILENO);
-    if (const Result<> read = config->empty() ? Result<>() : read_config_file(*config, options); !read) {
-      return tl::unexpected(read.error());
-    }
-    if (name->empty()) return fail("say which node this is: `corvane {} NAME`", options.get_name());
-    if (const auto ran = hooks.run_modelled ? hooks.run_modelled(*name, *controller) : std::nullopt) return *ran;
-    if (const char* state = std::getenv("STATE_DIRECTORY")) controller->keep_files_in(state);
-    return native(*name, *controller, *config);
+    std::signal(SIGPIPE, SIG_IGN);
+    return action();
   };
 }
 

@@ -3,16 +3,18 @@
 
 #include <optional>
 
-#include "cli/native.hpp"
+#include "cli/controller_arguments.hpp"
+#include "launch/node_command.hpp"
 
 namespace corvane::cli {
+
+using RunNative = std::function<decltype(native::run_node)>;
 
 /// Where the laboratory takes part in running a node.
 struct NodeHooks {
   RunNative run_native = native::run_node;  ///< empty for a role that never runs on real interfaces
   /// Runs the node on modelled cables. Returns nothing if it is to run on real interfaces.
   std::function<std::optional<Result<Exit>>(const std::string& name, ControllerArguments&)> run_modelled;
-  bool owns_process = true;  ///< if not, it leaves the signals, the standard output and systemd to the program
 };
 
 Action declare_node(CLI::App& options);

@@ -1,7 +1,7 @@
 // `corvane order`: an operator's order to one clock, through the controller.
 #pragma once
 
-#include "cli/command.hpp"
+#include "launch/command.hpp"
 
 namespace corvane::cli {
 

@@ -1,7 +1,7 @@
 // `corvane output`: the settings that belong to an output whatever it plays, and tone.
 #pragma once
 
-#include "cli/command.hpp"
+#include "launch/command.hpp"
 
 namespace corvane::cli {
 

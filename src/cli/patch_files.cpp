@@ -6,11 +6,11 @@
 #include <iostream>
 #include <memory>
 
-#include "api/base64.hpp"
 #include "api/json.hpp"
 #include "cli/controller_client.hpp"
 #include "cli/table.hpp"
 #include "cli/write_file.hpp"
+#include "http/base64.hpp"
 #include "patch_files/saved_show.hpp"
 #include "patch_files/sheet.hpp"
 
@@ -59,7 +59,7 @@ bool is_told_to_go_on() {
 
 Result<Exit> send(Arguments& arguments, const std::string& path, const std::string& bytes, Json body) {
   ControllerClient& client = arguments.client;
-  body.update({{"file", std::filesystem::path(arguments.file).filename().string()}, {"base64", api::base64(bytes)}});
+  body.update({{"file", std::filesystem::path(arguments.file).filename().string()}, {"base64", http::base64(bytes)}});
   if (arguments.only_preview || !client.wants_json()) {
     const bool asks = !arguments.is_agreed && isatty(STDIN_FILENO) != 0 && isatty(STDOUT_FILENO) != 0;
     const Result<Json> preview = client.post(path + "/preview", body);

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "cli/command.hpp"
+#include "launch/command.hpp"
 #include "show/load.hpp"
 
 namespace corvane::cli {

@@ -13,7 +13,6 @@
 #include "cli/alarm.hpp"
 #include "cli/armed.hpp"
 #include "cli/box.hpp"
-#include "cli/command.hpp"
 #include "cli/deploy.hpp"
 #include "cli/help.hpp"
 #include "cli/key.hpp"
@@ -35,6 +34,7 @@
 #include "cli/switch.hpp"
 #include "cli/transport.hpp"
 #include "cli/what_if.hpp"
+#include "launch/command.hpp"
 
 namespace corvane::cli {
 namespace {

@@ -4,7 +4,7 @@
 #include <map>
 #include <string_view>
 
-#include "cli/command.hpp"
+#include "launch/command.hpp"
 
 namespace corvane::cli {
 

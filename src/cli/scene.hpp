@@ -1,7 +1,7 @@
 // `corvane scene`: whole patches, saved and recalled through the controller.
 #pragma once
 
-#include "cli/command.hpp"
+#include "launch/command.hpp"
 
 namespace corvane::cli {
 

@@ -1,7 +1,7 @@
 // `corvane show`: what a new show file would change in the running show, and changing it.
 #pragma once
 
-#include "cli/command.hpp"
+#include "launch/command.hpp"
 
 namespace corvane::cli {
 

@@ -1,7 +1,7 @@
 // The options that change a show as it is read, for every command that reads one.
 #pragma once
 
-#include "cli/command.hpp"
+#include "launch/command.hpp"
 #include "show/load.hpp"
 #include "timing/limits.hpp"
 

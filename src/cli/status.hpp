@@ -1,7 +1,7 @@
 // `corvane status`: every clock and every route of a running plant.
 #pragma once
 
-#include "cli/command.hpp"
+#include "launch/command.hpp"
 
 namespace corvane::cli {
 

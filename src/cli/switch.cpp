@@ -7,10 +7,10 @@
 #include <charconv>
 #include <csignal>
 
-#include "cli/config_file.hpp"
-#include "cli/json_lines.hpp"
-#include "cli/log_sink.hpp"
 #include "cli/service_notifier.hpp"
+#include "launch/config_file.hpp"
+#include "launch/json_lines.hpp"
+#include "launch/log_sink.hpp"
 #include "native/log_time.hpp"
 #include "os/key_file.hpp"
 #include "show/latency.hpp"

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <optional>
 
-#include "cli/command.hpp"
+#include "launch/command.hpp"
 #include "switching/switch_process.hpp"
 
 namespace corvane::cli {

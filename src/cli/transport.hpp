@@ -1,7 +1,7 @@
 // `corvane playback` and `corvane record`: the show's WAV files, and takes.
 #pragma once
 
-#include "cli/command.hpp"
+#include "launch/command.hpp"
 
 namespace corvane::cli {
 

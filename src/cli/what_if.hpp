@@ -1,7 +1,7 @@
 // `corvane what-if`: what some faults would do to the running show. It breaks nothing.
 #pragma once
 
-#include "cli/command.hpp"
+#include "launch/command.hpp"
 
 namespace corvane::cli {
 

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "base/log.hpp"
-#include "cli/node.hpp"
+#include "launch/node_command.hpp"
 #include "media/cadence.hpp"
 #include "native/program_ports.hpp"
 
@@ -28,7 +28,7 @@ namespace {
 
 std::string run_device(corvane_device& device, std::vector<std::string> words, const std::stop_token& closing) {
   namespace cli = corvane::cli;
-  const auto run = [&](const corvane::assembly::Boot& boot, corvane::native::Options options, const auto& /*stop*/) {
+  const auto run = [&](const corvane::assembly::Boot& boot, corvane::native::Options options) {
     if (options.card.has_sound() || options.record)
       return corvane::Result<>(corvane::fail("a program is its own sound card; leave out --card, --jack and --record"));
     options.program = &device.ports;
@@ -39,7 +39,10 @@ std::string run_device(corvane_device& device, std::vector<std::string> words, c
   };
   try {
     CLI::App options("", "device");
-    const cli::Action action = cli::declare_node_with(options, {.run_native = run, .owns_process = false});
+    const auto insecure = std::make_shared<bool>();
+    cli::declare_insecure(options, *insecure);
+    const cli::Action action =
+        cli::declare_node_command(options, {.run = run, .insecure = insecure, .log = STDERR_FILENO});
     std::ranges::reverse(words);
     options.parse(words);
     const corvane::Result<cli::Exit> ran = action();

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "api/http/client.hpp"
+#include "http/client.hpp"
 #include "store/store.hpp"
 
 namespace corvane::store {

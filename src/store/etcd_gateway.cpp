@@ -132,7 +132,7 @@ tl::expected<Json, EtcdGateway::Failure> EtcdGateway::ask(http::Client& member, 
 }
 
 std::string bytes_in(const Json& object, const char* name) {
-  return api::from_base64(text_in(object, name)).value_or("");
+  return http::from_base64(text_in(object, name)).value_or("");
 }
 
 std::int64_t number_in(const Json& object, const char* name) {

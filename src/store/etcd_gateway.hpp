@@ -4,9 +4,9 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
-#include "api/base64.hpp"
-#include "api/http/client.hpp"
 #include "base/key_value.hpp"
+#include "http/base64.hpp"
+#include "http/client.hpp"
 
 namespace corvane::store {
 
@@ -61,7 +61,7 @@ class EtcdGateway {
 };
 
 // The gateway writes bytes in base 64, and 64-bit numbers as strings, and leaves out whatever is empty or zero.
-using api::base64;
+using http::base64;
 std::string bytes_in(const Json& object, const char* name);
 std::int64_t number_in(const Json& object, const char* name);
 

@@ -1,5 +1,5 @@
 // Clients that hold on to their connections cannot keep an operator out.
-#include "api/http/server.hpp"
+#include "http/server.hpp"
 
 #include <arpa/inet.h>
 #include <gtest/gtest.h>
@@ -7,7 +7,7 @@
 
 #include <semaphore>
 
-#include "api/http/client.hpp"
+#include "http/client.hpp"
 #include "os/descriptor.hpp"
 
 namespace corvane::http {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <fstream>
 
-#include "api/http/message.hpp"
 #include "base/text.hpp"
+#include "http/message.hpp"
 
 namespace corvane::fuzz {
 namespace {

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "api/http/server.hpp"
 #include "base/random.hpp"
 #include "base/synced_folder.hpp"
+#include "http/server.hpp"
 #include "platform/disk_log.hpp"
 #include "rig/local_etcd.hpp"
 #include "store/await.hpp"

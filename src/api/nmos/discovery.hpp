@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "api/http/message.hpp"
+#include "http/message.hpp"
 
 namespace corvane::api::nmos {
 

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "api/http/client.hpp"
+#include "http/client.hpp"
 
 namespace corvane::api::nmos {
 namespace {

@@ -1,6 +1,6 @@
 #include "api/nmos/request_filter.hpp"
 
-#include "api/http/response_filter.hpp"
+#include "http/response_filter.hpp"
 
 namespace corvane::api::nmos {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <optional>
 
-#include "api/http/message.hpp"
 #include "api/osc/messages.hpp"
+#include "http/message.hpp"
 
 namespace corvane::api::osc {
 

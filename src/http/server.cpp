@@ -1,10 +1,10 @@
-#include "api/http/server.hpp"
+#include "http/server.hpp"
 
 #include <boost/asio/thread_pool.hpp>
 #include <set>
 #include <thread>
 
-#include "api/http/beast.hpp"
+#include "http/beast.hpp"
 #include "os/local_user.hpp"
 
 namespace corvane::http {

@@ -1,19 +1,18 @@
-#include "cli/native.hpp"
+#include "launch/node_command.hpp"
 
 #include <poll.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include <atomic>
-#include <csignal>
 #include <memory>
 
 #include "assembly/routing_settings.hpp"
 #include "base/log.hpp"
-#include "cli/json_lines.hpp"
-#include "cli/service_notifier.hpp"
 #include "control/show/show_leader.hpp"
 #include "control/stored.hpp"
+#include "launch/config_file.hpp"
+#include "launch/json_lines.hpp"
+#include "launch/log_sink.hpp"
 #include "native/log_time.hpp"
 #include "native/native_node.hpp"
 #include "native/own_show.hpp"
@@ -41,13 +40,9 @@ struct Arguments {
   std::vector<std::string> machine_switches;
   bool verbose = false;
   bool log_json = false;
-  RunNative run;
-  bool owns_process = true;
+  NodeCommand hooks;
   bool is_rehearsal = false;
 };
-
-std::atomic<int> interrupted = 0;  // the signal may come on any thread
-std::atomic<bool> accepts_cables = false;
 
 Result<NodeId> find_node(const show::Show& show, const std::string& name, const Arguments& arguments) {
   const std::optional<NodeId> node = show::find_box(show, name);
@@ -108,20 +103,6 @@ Result<> load_keys(const assembly::Boot& boot, const Arguments& arguments, bool 
   return {};
 }
 
-Result<Exit> run_until_stopped(const assembly::Boot& boot, native::Options options, const Arguments& arguments) {
-  if (!arguments.owns_process) return arguments.run(boot, options, {}).map([] { return Exit::ok; });
-  for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { interrupted = 1; });
-  // A show with no controller has no other way to be given `accept-cable`.
-  std::signal(SIGUSR1, [](int) { accepts_cables = true; });
-  options.accepts_cables = &accepts_cables;
-  ServiceNotifier notifier;
-  const auto stop = [&] {
-    note_progress();
-    return interrupted != 0;
-  };
-  return arguments.run(boot, options, stop).map([] { return Exit::ok; });
-}
-
 /// Evidence goes beside the node's state, unless it is given a folder.
 void place_evidence(const Arguments& arguments, const std::filesystem::path& store, native::Options& options) {
   native::EvidenceOptions& evidence = options.evidence;
@@ -134,8 +115,8 @@ void place_evidence(const Arguments& arguments, const std::filesystem::path& sto
 }
 
 /// The show in a controller's store, if real gear has run it. It can stand in for the file.
-std::optional<show::Show> show_in_store(const ControllerArguments& office, const std::filesystem::path& file) {
-  const Contents contents = peek_at(office, show::identity_in(file));
+std::optional<show::Show> show_in_store(const ControllerSetup& controller, const std::filesystem::path& file) {
+  const Contents contents = controller.peek(show::identity_in(file));
   const auto record = contents.find(control::ShowLeader::kRegisterKey);
   if (record == contents.end()) return std::nullopt;
   const std::optional<control::proto::RegisterRecord> stored =
@@ -147,8 +128,7 @@ std::optional<show::Show> show_in_store(const ControllerArguments& office, const
 }
 
 /// In --state, a service's own folder, or else beside the show file.
-Result<> place_state(const std::string& name, const Arguments& arguments, ControllerArguments& office,
-                     native::Options& options) {
+Result<> place_state(const std::string& name, const Arguments& arguments, native::Options& options) {
   std::filesystem::path folder = arguments.state;
   if (const char* state = std::getenv("STATE_DIRECTORY"); state && folder.empty()) folder = state;
   if (folder.empty()) folder = std::filesystem::path(arguments.show).replace_extension("state") / name;
@@ -156,19 +136,19 @@ Result<> place_state(const std::string& name, const Arguments& arguments, Contro
   create_directories(folder, error);
   if (error) return fail("cannot make {}: {}; give --state DIR", folder.string(), error.message());
   if (!options.disk) options.disk = folder / "disk";
-  office.keep_files_in(folder);
+  arguments.hooks.controller->keep_files_in(folder);
   return {};
 }
 
 /// Finds the controller that the file puts on this device, if any.
-Result<> add_controller(const assembly::Boot& boot, const ControllerArguments& office, native::Options& options) {
+Result<> add_controller(const assembly::Boot& boot, const ControllerSetup& setup, native::Options& options) {
   const show::Show& file = *boot.file;
   const std::string& device = file.nodes[show::find_box(file, boot.name).value()].name;
   const auto controller = std::ranges::find(file.nodes, device, &show::Node::runs_on);
   if (controller == file.nodes.end()) return {};
   options.controller = {controller->name, control::Keyring::none()};
-  return office.check(file, static_cast<NodeId>(controller - file.nodes.begin())).map([](const http::Address& address) {
-    spdlog::info("the console is at {}", address_for_others(address));
+  return setup.check(file, static_cast<NodeId>(controller - file.nodes.begin())).map([](const std::string& url) {
+    spdlog::info("the console is at {}", url);
   });
 }
 
@@ -178,7 +158,8 @@ Result<> check_new_voters(const show::Show& file, bool controls, const Arguments
   return founds && !arguments.is_rehearsal ? show::check_voters_of_real_show(file) : Result<>();
 }
 
-Result<Exit> run_native(const std::string& name, ControllerArguments& office, const Arguments& arguments) {
+Result<Exit> run_native(const std::string& name, const Arguments& arguments) {
+  const std::shared_ptr<ControllerSetup>& controller = arguments.hooks.controller;
   const PerLeg<std::string>& interfaces = arguments.options.interfaces;
   if (arguments.is_whole_box && (arguments.show.empty() || interfaces.blue.empty()))
     return fail("name the show file and both interfaces: `corvane run {} SHOW RED BLUE`", name);
@@ -193,7 +174,7 @@ Result<Exit> run_native(const std::string& name, ControllerArguments& office, co
   boot.machine_switches = arguments.machine_switches;
 
   native::Options options = arguments.options;
-  const Result<> placed = arguments.is_whole_box ? place_state(name, arguments, office, options) : Result<>();
+  const Result<> placed = arguments.is_whole_box ? place_state(name, arguments, options) : Result<>();
   if (!placed) return tl::unexpected(placed.error());
   const char* state = std::getenv("STATE_DIRECTORY");
   if (state && !controls && !options.disk) options.disk = std::filesystem::path(state) / "disk";
@@ -206,7 +187,7 @@ Result<Exit> run_native(const std::string& name, ControllerArguments& office, co
     file = show::load_show(arguments.show, {.any_address = true, .wavs_may_be_missing = !controls});
     if (!file) mistake = file.error().message;
     if (controls && !(file && show::find_box(*file, name))) {
-      std::optional<show::Show> stored = show_in_store(office, arguments.show);
+      std::optional<show::Show> stored = show_in_store(*controller, arguments.show);
       if (stored && (!file || stored->uid == file->uid)) file = std::move(*stored);
     }
     const auto on_disk = controls ? std::nullopt : native::starting_settings(boot, options.disk);
@@ -216,7 +197,7 @@ Result<Exit> run_native(const std::string& name, ControllerArguments& office, co
     // A plant that is in service must be able to start again.
     if (node) room = assembly::admit(*file);
     if (const Result<> sound = node && room ? check_new_voters(*file, controls, arguments) : room;
-        !sound && !disk_will_do && !(controls && show_in_store(office, arguments.show)))
+        !sound && !disk_will_do && !(controls && show_in_store(*controller, arguments.show)))
       return fail("{}: {}", arguments.show.string(), sound.error().message);
     if (node) boot.file = &*file;
     is_unnamed = file && !node;
@@ -236,13 +217,13 @@ Result<Exit> run_native(const std::string& name, ControllerArguments& office, co
   if (is_unnamed) spdlog::warn("it goes by its disk, as {} has no such box", arguments.show.string());
   if (arguments.is_whole_box && !boot.file) spdlog::warn("without its file, it starts no controller");
   const Result<> keyed =
-      (arguments.is_whole_box && boot.file ? add_controller(boot, office, options) : Result<>()).and_then([&] {
-        return load_keys(boot, arguments, office.insecure, options);
+      (arguments.is_whole_box && boot.file ? add_controller(boot, *controller, options) : Result<>()).and_then([&] {
+        return load_keys(boot, arguments, *arguments.hooks.insecure, options);
       });
   if (!keyed) return tl::unexpected(keyed.error());
-  place_evidence(arguments, office.state_file(name), options);
+  place_evidence(arguments, controller ? controller->state_file(name) : "", options);
   if (!controls && !options.controller) options.release_file = [&file] { file = show::Show{}; };
-  return run_until_stopped(boot, options, arguments);
+  return arguments.hooks.run(boot, options).map([] { return Exit::ok; });
 }
 
 void declare_sound(CLI::App& options, Arguments& arguments) {
@@ -261,44 +242,38 @@ void declare_sound(CLI::App& options, Arguments& arguments) {
   options.add_option("--output-trim", card.output_trim, "The same at its outputs")->check(CLI::Range(-4800, 4800));
 }
 
-}  // namespace
-
-NativeAction declare_native(CLI::App& options, assembly::OpenServices open_services, RunNative run, bool owns_process) {
-  auto arguments = std::make_shared<Arguments>();
-  arguments->run = std::move(run);
-  const bool is_whole_box = arguments->is_whole_box = options.get_name() == "run";
-  arguments->command = is_whole_box ? "device" : options.get_name();
-  arguments->owns_process = owns_process;
-  native::Options& world = arguments->options;
-  world.open_services = std::move(open_services);
-  options.add_option(is_whole_box ? "SHOW,--show" : "--show", arguments->show,
+void declare_native(CLI::App& options, Arguments& arguments) {
+  const bool is_whole_box = arguments.is_whole_box = options.get_name() == "run";
+  arguments.command = is_whole_box ? "device" : options.get_name();
+  native::Options& world = arguments.options;
+  options.add_option(is_whole_box ? "SHOW,--show" : "--show", arguments.show,
                      "The show file. What a controller has stored outranks it");
   options.add_option(is_whole_box ? "RED,--red" : "--red", world.interfaces.red,
                      "The interface on the red network, or the path of a jack of its switch");
   options.add_option(is_whole_box ? "BLUE,--blue" : "--blue", world.interfaces.blue, "The same on the blue network");
   if (is_whole_box)
-    options.add_option("--state", arguments->state, "A folder for all that it keeps; else SHOW.state/NAME")
+    options.add_option("--state", arguments.state, "A folder for all that it keeps; else SHOW.state/NAME")
         ->type_name("DIR");
   options.add_option("--key", world.key_file, "Its key file, from `corvane key`")->type_name("FILE");
-  if (arguments->command != "controller") options.add_option("--keys", arguments->keys)->group("");
-  if (arguments->command == "controller") {
+  if (arguments.command != "controller") options.add_option("--keys", arguments.keys)->group("");
+  if (arguments.command == "controller") {
     options
-        .add_option("--machine-switches", arguments->machine_switches,
+        .add_option("--machine-switches", arguments.machine_switches,
                     "The switches of `corvane deploy`, which it gives new keys too")
         ->type_name("NAME,...")
         ->delimiter(',')
         ->allow_extra_args(false);
   }
-  if (arguments->command == "grandmaster") {
+  if (arguments.command == "grandmaster") {
     options.add_option("--disk", world.disk, "A file for what the controllers send it");
     options.add_option(
         "--reference", world.reference,
         "The clock to steer show time to, if the show gives it `reference = true`: system, or a card's /dev/ptpN");
   }
-  if (arguments->command == "device") {
+  if (arguments.command == "device") {
     options.add_option("--listen", world.listen, "A folder for NAME.wav, with all that its outputs play");
     options.add_option("--record", world.record, "A folder for takes of its outputs, which `corvane record` starts");
-    declare_sound(options, *arguments);
+    declare_sound(options, arguments);
     options.add_flag("--sockets", world.sockets,
                      "Send and take media through UDP sockets, behind the firewall, and not through packet sockets");
     options
@@ -318,18 +293,46 @@ NativeAction declare_native(CLI::App& options, assembly::OpenServices open_servi
                   "A folder for its evidence; else FILE.evidence beside its --disk or --store")
       ->type_name("DIR");
   options
-      .add_option("--evidence-mib", arguments->evidence_mib,
+      .add_option("--evidence-mib", arguments.evidence_mib,
                   "The most space that its evidence takes; else 64. With 0 it keeps none")
       ->check(CLI::Range(0.125, 1e6) | CLI::Range(0.0, 0.0));
-  options.add_flag("--log-json", arguments->log_json, "Log a JSON object on each line");
+  options.add_flag("--log-json", arguments.log_json, "Log a JSON object on each line");
   // This shows how a lock or a stream was lost; its cost was not measured. Off, because it fills the log. Turn it on
   // while tracing a fault at one node. The journal has no entry on it; the nearest is journal/native-world.md.
-  options.add_flag("--verbose", arguments->verbose, "Log the clock's bound and all counters each second");
-  const CLI::Option* probe = options.get_option_no_throw("--probe");
-  return [arguments, probe](const std::string& name, ControllerArguments& office, const std::filesystem::path& config) {
-    arguments->config = config;
+  options.add_flag("--verbose", arguments.verbose, "Log the clock's bound and all counters each second");
+  options
+      .add_option("--config", arguments.config, "A TOML file of these options, such as red = \"eth0\", and of its name")
+      ->type_name("FILE")
+      ->configurable(false);
+}
+
+}  // namespace
+
+void declare_insecure(CLI::App& options, bool& insecure) {
+  options.add_flag("--insecure", insecure, "Start though a key or another guard against strangers is missing")
+      ->envname("CORVANE_INSECURE");
+}
+
+Action declare_node_command(CLI::App& options, NodeCommand command) {
+  const auto arguments = std::make_shared<Arguments>();
+  const auto name = std::make_shared<std::string>();
+  options.add_option("NAME", *name, "The node's name in its show");
+  if (command.controller)
+    arguments->options.open_services = std::bind_front(&ControllerSetup::open, command.controller);
+  if (command.run) declare_native(options, *arguments);
+  arguments->hooks = std::move(command);
+  return [arguments, name, &options]() -> Result<Exit> {
+    const NodeCommand& hooks = arguments->hooks;
+    LogSink::install(hooks.log);
+    const Result<> read = arguments->config.empty() ? Result<>() : read_config_file(arguments->config, options);
+    if (!read) return tl::unexpected(read.error());
+    if (name->empty()) return fail("say which node this is: `corvane {} NAME`", options.get_name());
+    if (const auto ran = hooks.run_modelled ? hooks.run_modelled(*name) : std::nullopt) return *ran;
+    if (const char* state = std::getenv("STATE_DIRECTORY"); state && hooks.controller)
+      hooks.controller->keep_files_in(state);
+    const CLI::Option* probe = options.get_option_no_throw("--probe");
     arguments->is_rehearsal = probe && probe->count() > 0;
-    return run_native(name, office, *arguments);
+    return run_native(*name, *arguments);
   };
 }
 

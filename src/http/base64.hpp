@@ -5,9 +5,9 @@
 #include <string>
 #include <string_view>
 
-namespace corvane::api {
+namespace corvane::http {
 
 std::string base64(std::string_view bytes);
 std::optional<std::string> from_base64(std::string_view text);
 
-}  // namespace corvane::api
+}  // namespace corvane::http

@@ -1,7 +1,7 @@
 // A responder that alters each answer on its way to the client.
 #pragma once
 
-#include "api/http/server.hpp"
+#include "http/server.hpp"
 
 namespace corvane::http {
 

@@ -16,7 +16,7 @@
 #include <filesystem>
 #include <optional>
 
-#include "api/http/message.hpp"
+#include "http/message.hpp"
 
 namespace corvane::http {
 

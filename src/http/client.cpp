@@ -1,8 +1,8 @@
-#include "api/http/client.hpp"
+#include "http/client.hpp"
 
 #include <boost/asio/local/stream_protocol.hpp>
 
-#include "api/http/beast.hpp"
+#include "http/beast.hpp"
 
 namespace corvane::http {
 namespace {

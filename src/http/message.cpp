@@ -1,4 +1,4 @@
-#include "api/http/message.hpp"
+#include "http/message.hpp"
 
 #include <arpa/inet.h>
 

@@ -5,8 +5,8 @@
 #include <functional>
 #include <memory>
 
-#include "api/http/message.hpp"
 #include "base/time.hpp"
+#include "http/message.hpp"
 
 namespace corvane::http {
 

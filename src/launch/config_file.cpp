@@ -1,4 +1,4 @@
-#include "cli/config_file.hpp"
+#include "launch/config_file.hpp"
 
 #include <toml++/toml.h>
 

@@ -6,8 +6,8 @@
 #include <memory>
 #include <optional>
 
-#include "api/http/message.hpp"
 #include "base/time.hpp"
+#include "http/message.hpp"
 
 namespace corvane::http {
 

@@ -1,8 +1,8 @@
-#include "api/base64.hpp"
+#include "http/base64.hpp"
 
 #include <sodium.h>
 
-namespace corvane::api {
+namespace corvane::http {
 
 constexpr int kVariant = sodium_base64_VARIANT_ORIGINAL;
 
@@ -24,4 +24,4 @@ std::optional<std::string> from_base64(std::string_view text) {
   return bytes;
 }
 
-}  // namespace corvane::api
+}  // namespace corvane::http
