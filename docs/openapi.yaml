@@ -589,7 +589,10 @@ components:
     Error:
       type: object
       required: [error]
-      properties: { error: &text { type: string }, leader: *text }
+      properties:
+        error: &text { type: string }
+        leader: *text
+        code: { enum: [sent-without-leader], description: A mute or an unmute went to its receivers unsaved }
     Time: &time
       type: [string, "null"]
       description: Show time, which is TAI in spite of the Z. Add the show's `time_of_day_offset_s` for the time of day
@@ -878,6 +881,7 @@ components:
         refusal: { enum: [invalid, unknown-name, overload, id-reused, would-remove, changed, locked] }
         ticket: { type: string, description: For the next try or request }
         error: *text
+        code: { enum: [sides-changed, unheard-routes], description: "What it waits for: a new export, or leave to remove an unheard receiver's routes" }
         step: { enum: [mute, apply, patch], description: "Of a sheet or a restore: the step that it has reached" }
         muted:
           type: array

@@ -2,7 +2,7 @@
 import { useEffect, useRef, useState } from "preact/hooks";
 
 export class Refusal extends Error {
-  constructor(readonly status: number, why: string, readonly ticket?: string) {
+  constructor(readonly status: number, why: string, readonly ticket?: string, readonly code?: string) {
     super(why);
   }
 }
@@ -47,8 +47,8 @@ export async function fetchText(path: string, { method, body, of = controller, p
     if (response.type === "opaqueredirect") throw new Refusal(307, "this controller does not lead");
     const text = await response.text();
     if (response.ok) return text;
-    const { error, ticket } = JSON.parse(text);
-    throw new Refusal(response.status, error, ticket);
+    const { error, ticket, code } = JSON.parse(text);
+    throw new Refusal(response.status, error, ticket, code);
   } finally {
     clearTimeout(timer);
     unanswered.delete(abort);

@@ -363,13 +363,14 @@ void NativePlant::finish() {
     for (const NodeId id : ending) channel(id).header().run_is_over = true;
     for (const NodeId id : ending) {
       Node& node = nodes_[id];
-      std::optional<std::string> how = needs_process(id) ? std::nullopt : std::optional("exit code 0");
-      while (node.has_power && !how && child_of(id) != 0 && clock_.now() < deadline) {
-        how = node.child->reap();
-        if (!how) std::this_thread::sleep_for(1ms);
+      bool has_ended = !needs_process(id);
+      while (node.has_power && !has_ended && child_of(id) != 0 && clock_.now() < deadline) {
+        has_ended = node.child->reap().has_value();
+        if (!has_ended) std::this_thread::sleep_for(1ms);
       }
+      const bool has_succeeded = !needs_process(id) || (has_ended && node.child->has_succeeded());
       node.child.reset();
-      if (node.has_power && how == "exit code 0") node.ended = clock_.now();
+      if (node.has_power && has_succeeded) node.ended = clock_.now();
     }
   }
   for (const NodeId id : ids_) nodes_[id].ended = nodes_[runner_of(id)].ended;

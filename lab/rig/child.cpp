@@ -96,6 +96,7 @@ std::optional<std::string> Child::reap() {
   int status = 0;
   if (id_ == 0 || waitpid(id_, &status, WNOHANG) != id_) return std::nullopt;
   id_ = 0;
+  has_succeeded_ = status == 0;
   if (WIFEXITED(status)) return fmt::format("exit code {}", WEXITSTATUS(status));
   return fmt::format("signal {}, {}", WTERMSIG(status), sigdescr_np(WTERMSIG(status)));
 }

@@ -48,6 +48,8 @@ class Child {
 
   /// Never waits. Says how it ended, such as "exit code 2", on the first call after it has; else nothing.
   std::optional<std::string> reap();
+  /// Whether reap() has found that it ended with exit code 0.
+  bool has_succeeded() const { return has_succeeded_; }
 
   /// Waits until it has ended. True if its exit code was 0.
   bool wait();
@@ -56,6 +58,7 @@ class Child {
   explicit Child(pid_t id) : id_(id) {}
 
   pid_t id_;
+  bool has_succeeded_ = false;
 };
 
 }  // namespace corvane::rig

@@ -4,10 +4,12 @@
 
 #include "api/request_reader.hpp"
 #include "api/service.hpp"
+#include "api/sides.hpp"
 #include "api/transport.hpp"
 #include "api/views.hpp"
 #include "api/zone_limit.hpp"
 #include "control/table/settings.hpp"
+#include "control/unknown_name.hpp"
 #include "show/names.hpp"
 
 namespace corvane::api {
@@ -42,16 +44,15 @@ int status_of(const Reply& reply) {
 
 /// The controller knows only that a name is not its own.
 std::string with_suggestion(const show::Show& show, const std::string& reason) {
-  const std::size_t open = reason.find(" named \"");
-  if (open == reason.npos || !reason.ends_with('"')) return reason;
-  const std::string_view kind = std::string_view(reason).substr(0, open);
-  const std::string unknown = reason.substr(open + 8, reason.size() - open - 9);
-  if (kind.ends_with("stream")) return reason + "; " + show::suggestion(unknown, show::names_of(show.streams));
+  const std::optional<control::UnknownName> unknown = control::UnknownName::in(reason);
+  if (!unknown) return reason;
+  if (unknown->kind == control::UnknownName::Kind::stream)
+    return reason + "; " + show::suggestion(unknown->name, show::names_of(show.streams));
   std::vector<std::string_view> receivers;
   for (const show::Node& node : show.nodes) {
     if (node.outputs > 0) receivers.push_back(node.name);
   }
-  return kind.ends_with("device") ? reason + "; " + show::suggestion(unknown, receivers) : reason;
+  return reason + "; " + show::suggestion(unknown->name, receivers);
 }
 
 Urgency urgency_of(const control::Request& request) {
@@ -153,7 +154,7 @@ class Changes {
               ? fmt::format("it is being sent to {} receiver{}, but is not saved", receivers, receivers == 1 ? "" : "s")
               : "it takes back only mutes that are not saved";
       // It has no outcome, since a leader that this controller cannot see may give the same client one.
-      call.refuse(503, "no controller is known to lead: " + effect);
+      call.answer({{"error", "no controller is known to lead: " + effect}, {"code", "sent-without-leader"}}, 503);
     };
     service_.hatch.ask(
         [request, checked](control::ControllerApi& desk) { return desk.mute_without_leader(*request, checked); }, use,
@@ -179,6 +180,8 @@ class Changes {
     if (reply.refusal == control::Refusal::unknown_name) reply.reason = with_suggestion(service_.listed, reply.reason);
     Json view = view_of(reply);
     view.update(rest);
+    if (reply.wait == control::Wait::sides_changed) view["code"] = kSidesChangedCode;
+    if (reply.wait == control::Wait::unheard_routes) view["code"] = "unheard-routes";
     const int status = status_of(reply);
     if (status >= 400) view["error"] = reply.reason;
     call.answer(view, status);

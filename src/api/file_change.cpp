@@ -153,7 +153,7 @@ struct StepRun {
     const Duration waited = Clock::now() - began;
     if (reply.outcome == Outcome::pending) return waited < (reply.order > 0 ? wait_for_outcome : wait_for_steps);
     return reply.outcome == Outcome::unavailable && steps->request.ticket.value_or(reply.ticket) == reply.ticket &&
-           waited < (reply.reason == control::kBeingRead ? kLongestReading : wait_for_steps);
+           waited < (reply.wait == control::Wait::being_read ? kLongestReading : wait_for_steps);
   }
 };
 
@@ -177,7 +177,7 @@ void run_steps(Service& service, const StepRun& run) {
   service.ask_leader(run.call, try_once, [&service, run](const Try& made) {
     if (made.rest_of_answer) return service.send_reply(run.call, made.reply, *made.rest_of_answer);
     // A try lists a large plant, and must leave most of the controller's time to others.
-    const Duration pause = made.reply.reason == control::kBeingRead ? 1ms : std::max(kBetweenTries, 4 * made.took);
+    const Duration pause = made.reply.wait == control::Wait::being_read ? 1ms : std::max(kBetweenTries, 4 * made.took);
     service.server->after(pause, [&service, run] { run_steps(service, run); });
   });
 }

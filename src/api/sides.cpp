@@ -18,7 +18,10 @@ control::Reply submit(control::ControllerApi& desk, const ShowRequest& asked) {
   const std::optional<control::Reply> earlier = desk.reply(asked.request.id);
   const bool is_taken = earlier && earlier->outcome != control::Outcome::unavailable;
   if (is_taken || !asked.if_sides || *asked.if_sides == digest_of_sides(desk)) return desk.submit(asked.request);
-  return {.id = asked.request.id, .outcome = control::Outcome::unavailable, .reason = kSidesHaveChanged};
+  return {.id = asked.request.id,
+          .outcome = control::Outcome::unavailable,
+          .reason = kSidesHaveChanged,
+          .wait = control::Wait::sides_changed};
 }
 
 }  // namespace corvane::api

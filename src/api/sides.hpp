@@ -8,6 +8,8 @@
 
 namespace corvane::api {
 
+/// The reply's `code` in the API.
+inline constexpr char kSidesChangedCode[] = "sides-changed";
 inline constexpr char kSidesHaveChanged[] =
     "the show or its routes have changed since they were exported; send it again";
 

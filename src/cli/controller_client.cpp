@@ -27,16 +27,21 @@ constexpr Duration kPatiencePerByte = 1us;
 constexpr Duration kBetweenTries = 50ms;
 constexpr char kInstalledAuthority[] = "/etc/corvane/authority.crt";
 
-std::string_view remedy_for(std::string_view failure) {
-  if (failure.find("certificate verify failed") != failure.npos)
+std::string_view remedy_for(http::Client::Failure failure) {
+  if (failure == http::Client::Failure::untrusted_certificate)
     return "give the plant's authority.crt as --ca, and use a host name that the certificate has";
-  if (failure.find("wrong version number") != failure.npos)
+  if (failure == http::Client::Failure::not_tls)
     return "that address has no TLS. Until it has a certificate, add --insecure, and leave out any https://";
   return "is the show up? --controller names one elsewhere";
 }
 
-tl::unexpected<Error> no_answer(const Error& why) {
-  return fail("no controller answers ({}); {}", why.message, remedy_for(why.message));
+tl::unexpected<Error> no_answer(const http::Client& client, const Error& why) {
+  return fail("no controller answers ({}); {}", why.message, remedy_for(client.last_failure()));
+}
+
+std::string code_in(const http::Response& answer) {
+  const Json body = Json::parse(answer.body, nullptr, false);
+  return body.contains("code") && body["code"].is_string() ? body["code"].get<std::string>() : "";
 }
 
 tl::unexpected<Error> leader_lacks_tls(const http::Address& leader) {
@@ -210,7 +215,7 @@ Result<http::Response> ControllerClient::persist(http::Request request, const Am
 
     if (status == 202 && Clock::now() >= deadline) return response;
     if (status == 202 || (status == 503 && !(best && best->status == 202))) best = response;
-    if (!response && !best) best = no_answer(response.error());
+    if (!response && !best) best = no_answer(controllers_[next], response.error());
     const auto leader = http::Address::parse(status == 307 ? http::field(response->headers, "location") : "");
     // A token that was sent over TLS must not follow a redirection out of it.
     const bool is_as_safe = leader && leader->tls >= controllers_[next].address().tls && !would_expose_token(*leader);
@@ -264,9 +269,9 @@ Result<Json> ControllerClient::health(const std::vector<std::string>& addresses,
   for (std::size_t next = 0; next < to_ask.size(); ++next) {
     const Result<http::Address> address = address_of(to_ask[next]);
     if (!address) return fail("--controller: {}", address.error().message);
-    const Result<http::Response> response =
-        client_for(*address).send(request, is_patient ? kLongPatience : kFirstPatience);
-    if (!response && next == 0) best = no_answer(response.error());
+    http::Client client = client_for(*address);
+    const Result<http::Response> response = client.send(request, is_patient ? kLongPatience : kFirstPatience);
+    if (!response && next == 0) best = no_answer(client, response.error());
     if (!response) continue;
     const Json answer = Json::parse(response->body, nullptr, false);
     if (!answer.contains("verdict")) return fail("{}", error_in(*response));
@@ -330,7 +335,7 @@ Result<Exit> ControllerClient::change(const std::string& method, const std::stri
   const auto amend = [&](const http::Response& answer, std::string& text) -> Result<bool> {
     const bool has_new_ticket = take_ticket(answer, body);
     const bool renews = renew && answer.status == 503;
-    return (renews ? renew(error_in(answer), body) : Result<>()).map([&] {
+    return (renews ? renew(code_in(answer), body) : Result<>()).map([&] {
       if (!has_new_ticket && !renews) return false;
       const std::string before = std::exchange(text, api::text_of(body));
       return text != before;

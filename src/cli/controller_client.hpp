@@ -54,10 +54,11 @@ class ControllerClient {
   /// Prints the answer: as it is with --json, or else with `print`.
   Result<Exit> list(const std::string& target, const std::function<void(const Json&)>& print);
 
-  using Renew = std::function<Result<>(const std::string& reason, Json& body)>;
+  using Renew = std::function<Result<>(const std::string& code, Json& body)>;
 
   /// Sends the same request, under one id, until its outcome is final or the time is up; and prints how it stands.
-  /// `explain` may print more about a refusal. `renew` may edit the body after a try that was `unavailable`.
+  /// `explain` may print more about a refusal. `renew` may edit the body after a try that was `unavailable`,
+  /// and is given that answer's `code`, if it has one.
   Result<Exit> change(const std::string& method, const std::string& path, Json body,
                       const std::function<void(const Json&)>& explain = {}, const Renew& renew = {});
 

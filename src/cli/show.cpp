@@ -178,9 +178,8 @@ Result<Exit> export_and_change(Arguments& arguments, bool is_keep, Json body) {
   if (const Result<> exported = set_losing_sides_aside(arguments, is_keep, body); !exported)
     return arguments.client.give_up(exported.error());
   return change(arguments, "POST", is_keep ? "/api/v1/show/keep" : "/api/v1/show/reset", std::move(body),
-                [&](const std::string& reason, Json& next) {
-                  return reason == api::kSidesHaveChanged ? set_losing_sides_aside(arguments, is_keep, next)
-                                                          : Result<>();
+                [&](const std::string& code, Json& next) {
+                  return code == api::kSidesChangedCode ? set_losing_sides_aside(arguments, is_keep, next) : Result<>();
                 });
 }
 

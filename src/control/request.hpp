@@ -229,6 +229,15 @@ inline constexpr char kRefusedBefore[] = "an earlier try was refused";
 
 enum class Refusal : std::uint8_t { none, invalid, unknown_name, overload, id_reused, would_remove, changed, locked };
 
+/// What a reply waits for, where code acts on that. Its reason says the same to people. It is never stored.
+enum class Wait : std::uint8_t {
+  other,
+  being_read,      ///< the controller reads a large request a piece at each try
+  sides_changed,   ///< the show or its routes have changed since the client exported them
+  unheard_routes,  ///< an unheard receiver may have routes that the apply would remove
+  forked_keepers,  ///< too few keepers run the controller's side of a fork
+};
+
 /// How a request stands at one of its receivers.
 struct Progress {
   /// In place of a receiver, for the part of an apply that is to store the show and hand it out.
@@ -253,6 +262,7 @@ struct Reply {
   std::vector<Progress> receivers;
   std::vector<Loss> losses{};  ///< of an apply that was refused for them
   Ticket ticket = 0;  ///< for the client's next try, or its next request. Zero from a controller that does not lead
+  Wait wait = Wait::other;
 
   /// The answer to a probe that is no retry, and that need wait for nobody.
   bool would_start() const { return outcome == Outcome::unavailable && reason.empty(); }

@@ -131,7 +131,7 @@ CORVANE_CHOICES(Action, patch, save_scene, recall_scene, delete_scene, apply_sho
 CORVANE_FIELDS(Request, id, who, action, at, emergency, offset, ticket, is_half_done, may_have_ended, has_new_id);
 CORVANE_FIELDS(Progress, receiver, outcome, reason, version, from, late, outputs);
 CORVANE_FIELDS(Loss, receiver, output, channels, stream, scene, armed, why);
-CORVANE_FIELDS(Reply, id, outcome, refusal, reason, order, at, receivers, losses, ticket);
+CORVANE_FIELDS(Reply, id, outcome, refusal, reason, order, at, receivers, losses, ticket, wait);
 
 // ---- The controller's store
 

@@ -21,6 +21,13 @@ Result<asio::ssl::context> tls_with(const Credentials& credentials) {
   return with_certificate(std::move(context), credentials.certificate, credentials.key);
 }
 
+Client::Failure failure_of(const error_code& code) {
+  if (code.category() != asio::error::get_ssl_category()) return Client::Failure::other;
+  const int reason = ERR_GET_REASON(static_cast<unsigned>(code.value()));
+  if (reason == SSL_R_CERTIFICATE_VERIFY_FAILED) return Client::Failure::untrusted_certificate;
+  return reason == SSL_R_WRONG_VERSION_NUMBER ? Client::Failure::not_tls : Client::Failure::other;
+}
+
 }  // namespace
 
 Result<> Credentials::check() const {
@@ -109,6 +116,7 @@ Client::Client(Client&&) noexcept = default;
 Client::~Client() = default;
 
 Result<Response> Client::send(const Request& request, Duration timeout, const std::function<bool()>& keeps_waiting) {
+  last_failure_ = Failure::other;
   try {
     if (!connection_ && address_.tls) {
       Result<asio::ssl::context> tls = tls_with(credentials_);
@@ -121,6 +129,7 @@ Result<Response> Client::send(const Request& request, Duration timeout, const st
     return response;
   } catch (const system_error& error) {
     connection_.reset();
+    last_failure_ = failure_of(error.code());
     const bool silent = error.code() == beast::error::timeout;
     return fail("{}: {}", address_.authority(), silent ? "no answer in time" : error.code().message());
   }

@@ -34,12 +34,17 @@ class Client {
   /// meanwhile, and ends the wait by returning false.
   Result<Response> send(const Request& request, Duration timeout, const std::function<bool()>& keeps_waiting = {});
 
+  enum class Failure : std::uint8_t { other, untrusted_certificate, not_tls };
+  /// Why the last send() gave an error.
+  Failure last_failure() const { return last_failure_; }
+
  private:
   class Connection;
 
   Address address_;
   Credentials credentials_;
   std::unique_ptr<Connection> connection_;
+  Failure last_failure_ = Failure::other;
 };
 
 }  // namespace corvane::http

@@ -127,7 +127,7 @@ class Runner {
       if (!edit_ && !asked_.why_not_to_begin.empty()) return refuse(asked_.why_not_to_begin);
       reply = send_settings(kBeginIdPrefix, kWhat, {{"*", 0, {}, Setting::restore_begins, tag()}});
     }
-    return reply.outcome == Outcome::unavailable ? Stop(waits(reply.reason)) : Stop();
+    return reply.outcome == Outcome::unavailable ? Stop(waits(reply.reason, reply.wait)) : Stop();
   }
 
   Stop mute() {
@@ -150,7 +150,8 @@ class Runner {
     asked_.request.is_half_done = has_muted(reply);
     if (reply.outcome == Outcome::refused) return refuse(reply.reason);
     if (!is_through(reply, [&](const std::string& name) { return find(name) && is_off(*find(name)); }))
-      return waits(reply.reason + (reply.receivers.empty() ? "" : "; name a receiver that is off with --switched-off"));
+      return waits(reply.reason + (reply.receivers.empty() ? "" : "; name a receiver that is off with --switched-off"),
+                   reply.wait);
     // To mute it again would undo the crew's word.
     for (const OutputEdit& edit : mutes) {
       const ListedDevice& device = *find(edit.receiver);
@@ -169,7 +170,7 @@ class Runner {
     const auto is_excused = [&](const std::string& name) {
       return !patch_.restores || !asked_.switched_off.empty() || (find(name) && is_out_of_reach(*find(name)));
     };
-    if (edit_ && !is_through(*edit_, is_excused)) return waits(edit_->reason);
+    if (edit_ && !is_through(*edit_, is_excused)) return waits(edit_->reason, edit_->wait);
     return patch_.restores ? await_old_sound() : Stop();
   }
 
@@ -248,11 +249,12 @@ class Runner {
     return desk_.submit(asked_.request);
   }
 
-  Reply waits(std::string reason) const {
+  Reply waits(std::string reason, control::Wait wait = control::Wait::other) const {
     return {.id = asked_.request.id,
             .outcome = Outcome::unavailable,
             .reason = std::move(reason),
-            .ticket = desk_.ticket()};
+            .ticket = desk_.ticket(),
+            .wait = wait};
   }
 
   Reply waits_for(const std::string& name, std::string_view why) const {

@@ -13,10 +13,10 @@ function boxesAwaited(live: Live, why: string, receivers: string[]) {
 }
 
 export function LongWaits({ live }: { live: Live }) {
-  const bars = useLongWaits().map(({ label, why, receivers, switchedOff, nameAsOff, allowRemoval, giveUp }) => {
+  const bars = useLongWaits().map(({ label, why, code, receivers, switchedOff, nameAsOff, allowRemoval, giveUp }) => {
     const awaited = nameAsOff ? boxesAwaited(live, why, receivers) : [];
     const boxes = awaited.filter((name) => !switchedOff.includes(name));
-    const needsRemoval = awaited.length > 0 && boxes.length === 0 && why.includes("allow their removal");
+    const needsRemoval = awaited.length > 0 && boxes.length === 0 && code === "unheard-routes";
     if (boxes.length === 0 && !giveUp) return null;
     const are = boxes.length === 1 ? "is" : "are";
     const goOn = () =>

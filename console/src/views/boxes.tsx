@@ -37,9 +37,9 @@ function Row({ live, box, changes }: { live: Live; box: Box; changes: Changes })
   const racks = live.plant.zones.flatMap((zone) => zone.racks).filter(({ red, blue }) => red && blue);
   const { red, blue } = racks.find(({ name }) => name === rack) ?? { red: undefined, blue: undefined };
   const isDevice = box.role === "device";
-  const replace = () => changes.send({ label: `Replace ${node} with ${box.name}`, path: `${path}/replace`, body: { node } });
+  const replace = () => changes.send({ label: `Replace ${node} with ${box.name}`, topic: "boxes", path: `${path}/replace`, body: { node } });
   const adopt = () =>
-    changes.send({ label: `Adopt ${box.name}`, path: `${path}/adopt`, body: { red, blue, ...(isDevice && { kind }) } });
+    changes.send({ label: `Adopt ${box.name}`, topic: "boxes", path: `${path}/adopt`, body: { red, blue, ...(isDevice && { kind }) } });
   return (
     <tr>
       <td class="strong">{box.name}</td>
@@ -87,7 +87,7 @@ function Row({ live, box, changes }: { live: Live; box: Box; changes: Changes })
 export function Boxes({ live }: { live: Live }) {
   const changes = useChanges();
   const boxes = usePoll<{ boxes: Box[] }>("/boxes", 1000).value?.boxes ?? [];
-  const news = /^(Replace|Adopt) /.test(changes.news?.text ?? "") ? changes.news : null;
+  const news = changes.news?.topic === "boxes" ? changes.news : null;
   if (boxes.length === 0 && !news) return null;
   return (
     <fieldset id="boxes" disabled={!!live.forbidden}>

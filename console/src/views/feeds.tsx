@@ -57,7 +57,7 @@ function NewFeed({ from, changes }: { from: string; changes: Changes }) {
     event.preventDefault();
     const name = `${new FormData(event.currentTarget as HTMLFormElement).get("name")}`;
     const path = `/streams/${encodeURIComponent(name)}`;
-    changes.send({ label: `Take in the feed ${name}`, path, method: "PUT", body: { from, sdp } });
+    changes.send({ label: `Take in the feed ${name}`, topic: "feeds", path, method: "PUT", body: { from, sdp } });
   };
   return (
     <form class="stack" id="new-feed" onSubmit={add}>
@@ -92,7 +92,7 @@ export function Feeds({ live, device }: { live: Live; device: string }) {
           <button onClick={() => setAdding(true)}>Take in a feed</button>
         )}
       </fieldset>
-      {changes.news?.text.startsWith("Take in the feed ") && (
+      {changes.news?.topic === "feeds" && (
         <p role="status">
           <State tone={changes.news.tone}>{changes.news.text}</State>
         </p>

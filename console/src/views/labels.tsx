@@ -21,7 +21,7 @@ function Label({ place, text, changes }: { place: Place; text: string; changes: 
   const [draft, setDraft] = useState<string | null>(null);
   const where = `${place.name} ${place.kind} ${place.number}`;
   const save = async (typed: string) => {
-    await changes.send({ label: `Label ${where}`, path: "/labels", body: { labels: [{ ...place, text: typed }] } });
+    await changes.send({ label: `Label ${where}`, topic: "labels", path: "/labels", body: { labels: [{ ...place, text: typed }] } });
     setDraft((now) => (now === typed ? null : now));
   };
   return (
@@ -44,7 +44,7 @@ function NewStream({ from, changes }: { from: string; changes: Changes }) {
     const form = new FormData(event.currentTarget as HTMLFormElement);
     const name = `${form.get("name")}`;
     const body = { from, channels: Number(form.get("channels") || 2), card_inputs: form.get("inputs") };
-    changes.send({ label: `Add the stream ${name}`, path: `/streams/${encodeURIComponent(name)}`, method: "PUT", body });
+    changes.send({ label: `Add the stream ${name}`, topic: "labels", path: `/streams/${encodeURIComponent(name)}`, method: "PUT", body });
   };
   return (
     <form class="bar" id="new-stream" onSubmit={add}>
@@ -65,7 +65,7 @@ export function Labels({ live, device }: { live: Live; device: Device }) {
   ].filter(({ count }) => count > 0);
   const remove = (name: string) =>
     confirm(`Remove the stream ${name}, and its labels?`) &&
-    changes.send({ label: `Remove the stream ${name}`, path: `/streams/${encodeURIComponent(name)}`, method: "DELETE" });
+    changes.send({ label: `Remove the stream ${name}`, topic: "labels", path: `/streams/${encodeURIComponent(name)}`, method: "DELETE" });
   return (
     <section class="card stack" id="labels">
       <h2>Labels and streams</h2>
@@ -87,7 +87,7 @@ export function Labels({ live, device }: { live: Live; device: Device }) {
         ))}
         <NewStream from={device.name} changes={changes} />
       </fieldset>
-      {changes.news && /^(Label|Add the stream|Remove the stream) /.test(changes.news.text) && (
+      {changes.news?.topic === "labels" && (
         <p role="status">
           <State tone={changes.news.tone}>{changes.news.text}</State>
         </p>

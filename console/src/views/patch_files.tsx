@@ -66,7 +66,7 @@ export function PatchFile({ kind, live, changes }: { kind: keyof typeof kinds; l
   };
   const send = ({ body, digest }: Chosen) => {
     setChosen(null);
-    changes.send({ label: `${verb} ${body.file}`, path: to, body: { ...body, if_changes: digest }, patienceMs });
+    changes.send({ label: `${verb} ${body.file}`, topic: kind, path: to, body: { ...body, if_changes: digest }, patienceMs });
   };
 
   return (
@@ -85,7 +85,7 @@ export function PatchFile({ kind, live, changes }: { kind: keyof typeof kinds; l
       {mistake ? (
         <State tone="warning">{mistake}</State>
       ) : (
-        !chosen && changes.news?.text.startsWith(`${verb} `) && <State tone={changes.news.tone}>{changes.news.text}</State>
+        !chosen && changes.news?.topic === kind && <State tone={changes.news.tone}>{changes.news.text}</State>
       )}
       {chosen && (
         <>

@@ -88,7 +88,7 @@ function Comparison({ live, changes }: { live: Live; changes: Changes }) {
     setChosen(null);
     const may_remove = [...new Set(removals.map(({ receiver }) => receiver))];
     const body = { file: name, text, may_remove, if_version: version, if_removals: removals_digest };
-    changes.send({ label: `Apply ${name}`, path: "/show", method: "PUT", body });
+    changes.send({ label: `Apply ${name}`, topic: "show", path: "/show", method: "PUT", body });
   };
 
   const diff = chosen?.diff;
@@ -110,7 +110,7 @@ function Comparison({ live, changes }: { live: Live; changes: Changes }) {
           </label>
           <span class="dim">{live.forbidden ?? "You will see what it changes before anything happens."}</span>
         </div>
-        {!chosen && changes.news?.text.startsWith("Apply ") && (
+        {!chosen && changes.news?.topic === "show" && (
           <p id="news">
             <State tone={changes.news.tone}>{changes.news.text}</State>
           </p>

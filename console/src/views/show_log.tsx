@@ -16,6 +16,7 @@ interface Line {
   since?: string;
   tone: Tone;
   words: string;
+  isGap?: boolean;
 }
 
 function phraseOf(entry: Entry): [Tone, string] | undefined {
@@ -58,7 +59,8 @@ function happeningsOf(entries: Entry[], run: number): Line[] {
   return [...alike.values()].map((group) => {
     const [tone, words] = phraseOf(group[0])!;
     const devices = [...new Set(group.flatMap(({ device }) => device ?? []))].sort();
-    return { run, time: group[0].time!, tone, words: devices.length > 0 ? `${words} at ${someOf(devices)}` : words };
+    const isGap = group[0].kind === "gap";
+    return { run, time: group[0].time!, tone, isGap, words: devices.length > 0 ? `${words} at ${someOf(devices)}` : words };
   });
 }
 
@@ -88,7 +90,7 @@ function withoutRepeats(lines: Line[]): Line[] {
   const latest = new Map<string, Line>();
   for (const line of lines) {
     const before = latest.get(line.words);
-    if (before?.run === line.run && line.words.startsWith("Gaps (") && Date.parse(line.time) - Date.parse(before.time) < 2500) {
+    if (before?.run === line.run && line.isGap && Date.parse(line.time) - Date.parse(before.time) < 2500) {
       Object.assign(before, { since: before.since ?? before.time, time: line.time });
     } else {
       latest.set(line.words, line);

@@ -8,6 +8,7 @@
 #include "control/table/edit.hpp"
 #include "control/table/settings.hpp"
 #include "control/table/step.hpp"
+#include "control/unknown_name.hpp"
 #include "media/description.hpp"
 
 namespace corvane::control {
@@ -141,7 +142,8 @@ bool Intake::has_unknown_receiver(const Request& request) const {
 
 Checked<const Plant::Device*> Intake::receiver_named(const std::string& name) const {
   const auto found = devices_.find(name);
-  if (found == devices_.end()) return reject(Refusal::unknown_name, "the show has no device named \"{:.64}\"", name);
+  if (found == devices_.end())
+    return reject(Refusal::unknown_name, "{}", UnknownName{UnknownName::Kind::device, name}.reason());
   const Plant::Device& device = receivers_.at(found->second).device();
   if (device.outputs == 0) return reject(Refusal::invalid, "{} has no outputs", name);
   return &device;
@@ -158,7 +160,7 @@ Checked<const Source*> Intake::stream_of(const Edit& edit, bool restores) const 
     return reject(Refusal::unknown_name, "no one stream is announced as \"{:.64}\"", edit.stream);
   if (!edit.foreign) {
     if (named != streams_.end()) return &plant.stream(named->second).source;
-    return reject(Refusal::unknown_name, "the show has no stream named \"{:.64}\"", edit.stream);
+    return reject(Refusal::unknown_name, "{}", UnknownName{UnknownName::Kind::stream, edit.stream}.reason());
   }
   if (const auto sound = media::check_foreign(*edit.foreign); !sound) {
     return reject(Refusal::invalid, "{}", sound.error().message);

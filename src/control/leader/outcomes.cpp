@@ -92,7 +92,13 @@ Reply Outcomes::tell(const RequestLog& log, const Entry& entry, LocalTime now) c
     const std::optional<Reply> standing = std::as_const(show_).applies().lookup(request, entry.digest, now);
     if (!standing || standing->outcome != Outcome::pending)
       return {reply.id, {}, reply.refusal, "the controller is saving its answer", reply.order};
-    return {reply.id, {}, reply.refusal, standing->reason, reply.order, standing->at, standing->receivers};
+    return {.id = reply.id,
+            .refusal = reply.refusal,
+            .reason = standing->reason,
+            .order = reply.order,
+            .at = standing->at,
+            .receivers = standing->receivers,
+            .wait = standing->wait};
   }
   for (std::size_t part = 0; part < entry.receivers.size(); ++part) {
     Progress& progress = reply.receivers[part];
@@ -173,6 +179,7 @@ Reply Outcomes::add_recorded(Entry entry, Reply reply, LocalTime now) {
   if (entry.is_half_done) supersede_if_refused(reply);
   if (reply.outcome == Outcome::unavailable || reply.outcome == Outcome::refused) return reply;
   reply.id = entry.reply.id;
+  reply.wait = Wait::other;
   entry.reply = std::move(reply);
   return add(std::move(entry), false, now);
 }
@@ -184,6 +191,7 @@ void Outcomes::on_recorded(RequestKey request, std::uint64_t digest, Reply reply
   if (reply.outcome == Outcome::unavailable) return give_up(found, std::move(reply.reason));
   Entry& entry = found.edit();
   reply.id = entry.reply.id;
+  reply.wait = Wait::other;
   reply.order = entry.reply.order;
   if (entry.is_half_done) supersede_if_refused(reply);
   entry.reply = std::move(reply);

@@ -191,7 +191,8 @@ Reply Requests::begin(const Try& asked) {
   const bool is_probe = patch && patch->is_probe;
   if (is_probe && (patch->restores || asked.request.is_half_done || receiver_names(asked.request).empty()))
     return unavailable(who_must_be_heard(asked, {}));
-  if (patch && !intake_.read_ahead(*patch)) return unavailable(kBeingRead);
+  if (patch && !intake_.read_ahead(*patch))
+    return {.outcome = Outcome::unavailable, .reason = kBeingRead, .wait = Wait::being_read};
   Checked<Parts> parts = intake_.split(asked.request, asked.now);
   const bool has_names =
       std::holds_alternative<Patch>(asked.request.action) || std::holds_alternative<SaveScene>(asked.request.action);

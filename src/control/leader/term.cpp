@@ -73,8 +73,7 @@ Reply Term::completed(Reply reply, std::string_view id) const {
   reply.id = id;
   reply.ticket = outcomes_.ticket();
   if (reply.outcome == Outcome::pending && !failure_.empty()) reply.reason = kCannotSave + failure_;
-  if (reply.outcome == Outcome::pending && reply.order > 0 &&
-      reply.reason.find("`corvane show keep`") == std::string::npos) {
+  if (reply.outcome == Outcome::pending && reply.order > 0 && reply.wait != Wait::forked_keepers) {
     if (const std::string advice = show_.advice(now_); !advice.empty()) reply.reason += "; " + advice;
   }
   if (reply.outcome == Outcome::pending && reply.order > 0 && !show_.boxes().strangers(now_).empty()) {

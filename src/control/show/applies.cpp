@@ -129,7 +129,8 @@ Verdict Applies::check_keepers(const proto::ShowVersion& version, bool is_merge)
   if (missing.empty()) return {};
   if (!is_merge && !context_.others.all().empty())
     return must_wait(
-        "the show has forked, and too few of its keepers run the controller's side; run `corvane show keep`");
+        "the show has forked, and too few of its keepers run the controller's side; run `corvane show keep`",
+        Wait::forked_keepers);
   constexpr std::size_t kMostTold = 5;
   return must_wait(
       fmt::format("most keepers of the show are needed, and {} cannot be reached; switch on what is off, or name it "
@@ -420,6 +421,7 @@ Reply Applies::while_committing(Reply outcome) const {
     outcome.receivers.front() = {std::string(Progress::kTheShow), Outcome::pending, waits};
   outcome.outcome = Outcome::pending;
   outcome.reason = waits;
+  if (!enough) outcome.wait = enough.error().wait;
   return outcome;
 }
 
@@ -478,6 +480,9 @@ Reply Applies::progress_of(const proto::ShowReceipt& receipt, LocalTime now) con
       {std::string(Progress::kTheShow), Outcome::pending, show_waits_for(receipt, now), receipt.version()}};
   if (reply.receivers.front().reason.empty()) reply.receivers.front().outcome = Outcome::acknowledged;
   const bool has_committed = find_receipt(context_.shared.running(), receipt.request(), receipt.digest());
+  if (const Verdict enough = has_committed ? Verdict() : check_keepers(context_.shared.latest().version(), false);
+      !enough)
+    reply.wait = enough.error().wait;
   ApplyProgress& progress = waiting_[{receipt.request(), receipt.digest()}].progress;
   const ApplyFacts known = facts(now);
   for (const proto::ApplyPart& own : receipt.parts()) {

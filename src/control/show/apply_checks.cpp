@@ -250,14 +250,17 @@ Verdict check_unheard(const ApplyFacts& facts, const ApplyCase& asked) {
       return it.receiver() == device.uid && !it.added().empty();
     });
     if (const bool loses = shrinks(device, asked.next.plant); loses || is_patched) {
-      return must_wait(fmt::format(
-          "{} has not been heard, and may have routes on the outputs that {}; switch it on, or allow their removal",
-          device.name, loses ? "it loses" : "the file patches"));
+      return must_wait(
+          fmt::format(
+              "{} has not been heard, and may have routes on the outputs that {}; switch it on, or allow their removal",
+              device.name, loses ? "it loses" : "the file patches"),
+          Wait::unheard_routes);
     }
     if (narrowed != facts.show.plant.streams.end()) {
       return must_wait(
           fmt::format("{} has not been heard, and may have routes from {}; switch it on, or allow their removal",
-                      device.name, narrowed->source.name));
+                      device.name, narrowed->source.name),
+          Wait::unheard_routes);
     }
   }
   return {};
@@ -400,8 +403,8 @@ Verdict check_recorders(const ApplyFacts& facts, const ApplyCase& asked) {
 
 }  // namespace
 
-tl::unexpected<Reply> must_wait(std::string reason) {
-  return tl::unexpected(Reply{.outcome = Outcome::unavailable, .reason = std::move(reason)});
+tl::unexpected<Reply> must_wait(std::string reason, Wait wait) {
+  return tl::unexpected(Reply{.outcome = Outcome::unavailable, .reason = std::move(reason), .wait = wait});
 }
 
 tl::unexpected<Reply> must_refuse(Refusal refusal, std::string reason, std::vector<Loss> losses) {

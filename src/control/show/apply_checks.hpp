@@ -8,7 +8,7 @@ namespace corvane::control {
 /// The error is a reply that is `refused` or `unavailable`, with no id.
 using Verdict = tl::expected<void, Reply>;
 
-tl::unexpected<Reply> must_wait(std::string reason);
+tl::unexpected<Reply> must_wait(std::string reason, Wait wait = Wait::other);
 tl::unexpected<Reply> must_refuse(Refusal refusal, std::string reason, std::vector<Loss> losses = {});
 
 struct ApplyCase {

@@ -5,8 +5,12 @@ import { Tone, toneOfOutcome } from "../../tones";
 import { Feed, Health, Output, Outputs, Reply, Route, Show } from "../../types";
 import { noteUnfinished } from "../../unfinished";
 
+/** The view that shows a change's news, besides those that show all. */
+export type Topic = "show" | "labels" | "feeds" | "boxes" | "sheet" | "backup";
+
 export interface Change {
   label: string;
+  topic?: Topic;
   path: string;
   method?: string;
   body?: object;
@@ -49,12 +53,12 @@ export const overlap = (one: Outputs, other: Outputs) =>
   other.output < one.output + one.channels;
 
 /** Kept outside the view, so that looking at an alarm loses neither the undo list nor a change under way. */
-const desk = { emergency: false, done: [] as Done[], sending: 0, news: null as { tone: Tone; text: string } | null };
+const desk = { emergency: false, done: [] as Done[], sending: 0, news: null as { tone: Tone; text: string; topic?: Topic } | null };
 const drawers = new Set<() => void>();
 const redraw = () => drawers.forEach((draw) => draw());
 
-function tell(label: string, outcome: string, reason = "") {
-  desk.news = { tone: toneOfOutcome(outcome), text: `${label}: ${outcome}${reason && `, ${reason}`}` };
+function tell(label: string, outcome: string, reason = "", topic?: Topic) {
+  desk.news = { tone: toneOfOutcome(outcome), text: `${label}: ${outcome}${reason && `, ${reason}`}`, topic };
   redraw();
 }
 
@@ -112,7 +116,7 @@ interface Open {
   /** The controller's last answer was that it cannot take it yet. */
   isPutOff?: boolean;
   /** What the leader last said that it waits for, and how often in a row it has said that it waits. */
-  wait?: { why: string; receivers: string[]; times: number };
+  wait?: { why: string; code?: string; receivers: string[]; times: number };
   /** The boxes that the operator has named as switched off. */
   switchedOff?: string[];
   /** The unheard receivers whose routes the operator lets it remove unseen. */
@@ -126,9 +130,14 @@ const open: Open[] = [];
 const isApply = ({ path }: Change) => /^\/(show|sheet|restore|labels|streams\/.*)$/.test(path);
 const editsTheShow = (change: Change) => isApply(change) || change.path.startsWith("/boxes/");
 const mayTouchAny = (change: Change) => change.path.startsWith("/scenes/") || isApply(change);
-const isMute = ({ label }: Change) => label.startsWith("Mute");
-const isInaudible = ({ label, path }: Change) =>
-  /^(Watch|Unwatch|Lock|Unlock) /.test(label) || path === "/labels" || (path.startsWith("/scenes/") && !label.startsWith("Recall"));
+const setsOnly = ({ path, body }: Change, isSuch: (edit: { muted?: boolean }) => boolean) =>
+  path === "/outputs" && (body as { edits: object[] }).edits.every(isSuch);
+const isMute = (change: Change) => setsOnly(change, (edit) => edit.muted === true);
+const isRecall = ({ path, method = "POST" }: Change) => path.startsWith("/scenes/") && method === "POST";
+const isInaudible = (change: Change) =>
+  setsOnly(change, (edit) => "locked" in edit || "clipping_alarm" in edit) ||
+  change.path === "/labels" ||
+  (change.path.startsWith("/scenes/") && !isRecall(change));
 const reachOf = (change: Change) => change.sets ?? change.touches ?? (mayTouchAny(change) ? [anyOutputs] : []);
 
 /** `one` is the earlier. A mute waits only for unmutes, and an unmute only for what changes the sound. */
@@ -159,7 +168,7 @@ async function inTurn(change: Change, work: (mine: Open) => Promise<unknown>) {
   open.push(mine);
   noteUnfinished(open.map((it) => it.change.label));
   try {
-    tell(change.label, "pending", mustWait(mine) ? "it waits for an earlier change" : "");
+    tell(change.label, "pending", mustWait(mine) ? "it waits for an earlier change" : "", change.topic);
     await awaitTurn(mine);
     await work(mine);
   } finally {
@@ -168,8 +177,8 @@ async function inTurn(change: Change, work: (mine: Open) => Promise<unknown>) {
   }
 }
 
-const noteWait = (mine: Open, why: string, receivers: string[] = []) =>
-  (mine.wait = { why, receivers, times: (mine.wait?.times ?? 0) + 1 });
+const noteWait = (mine: Open, why: string, receivers: string[] = [], code?: string) =>
+  (mine.wait = { why, code, receivers, times: (mine.wait?.times ?? 0) + 1 });
 
 /** A new leader needs a moment to hear the plant, and nobody should be asked meanwhile. */
 const timesOfALongWait = 4;
@@ -193,12 +202,12 @@ function longWaits() {
 
 /** A retry has the same id, so the change is made once however often it has to be sent. */
 async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>) {
-  const { label, path, method = "POST", body, patienceMs } = mine.change;
+  const { label, topic, path, method = "POST", body, patienceMs } = mine.change;
   const request: { id: string; may_remove?: string[]; [key: string]: unknown } = { id: freshId(), who: "console", emergency: mine.emergency, ...body };
   ownIds.add(request.id);
   const turn = ++desk.sending;
   const report = (outcome: string, reason?: string) =>
-    (turn === desk.sending || outcome !== "pending") && tell(label, outcome, reason);
+    (turn === desk.sending || outcome !== "pending") && tell(label, outcome, reason, topic);
   for (report("pending"); ; ) {
     try {
       await awaitTurn(mine);
@@ -229,14 +238,14 @@ async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>)
       if (present && present === before && holdsUpAMute(mine)) return report("not acknowledged", "a later mute overtook it");
       // With no leader nothing is accepted, so a mute must make way for the next, and an unmute must not linger.
       const isOvertaken = open.some((it) => it.change.isLeaderless && ahead(it).includes(mine));
-      const wasSent = error instanceof Refusal && error.message.startsWith("no controller is known to lead");
+      const wasSent = error instanceof Refusal && error.code === "sent-without-leader";
       if (isOvertaken || (wasSent && mine.change.isLeaderless && !isMute(mine.change)))
         return report("not acknowledged", (error as Error).message);
       mine.accepted = false;
       mine.isPutOff = error instanceof Refusal && error.status === 503;
       const isExplained = mine.isPutOff && (isApply(mine.change) || (!!present && present === before));
       const why = wasSent || isExplained ? (error as Refusal).message : "the controller is not answering";
-      if (isExplained) noteWait(mine, why);
+      if (isExplained) noteWait(mine, why, [], (error as Refusal).code);
       else delete mine.wait;
       report("pending", `${why}; it will be sent again`);
       await pause(500);
@@ -288,12 +297,11 @@ function send(change: Change) {
     const { touches } = change;
     if (!touches) return deliver(mine, async () => void Object.assign(done, { isIrreversible: true, isKnown: true }));
     const isCorrection = earlier.some((it) => orderMatters(it, change));
-    const isRecall = change.path.startsWith("/scenes/");
     const look = async () => ({
       show: await showFacts(),
       since: await endOfLog(mine),
       before: await feedsOn(touches),
-      outputs: isRecall ? await outputsOn(touches) : [],
+      outputs: isRecall(change) ? await outputsOn(touches) : [],
     });
     let seen = await look().catch(() => null);
     // The earlier change goes on being sent, so its correction must too.
@@ -305,7 +313,7 @@ function send(change: Change) {
       const after = await feedsOn([...touches, ...before]);
       const delays = await delaysOn([...touches, ...before]);
       const isOwn = !(await isShared(reply, since).catch(() => true));
-      if (isRecall) done.recall = { id: reply.id, outputs };
+      if (isRecall(change)) done.recall = { id: reply.id, outputs };
       Object.assign(done, { before, after: isOwn ? after : undefined, delays, show, isKnown: true });
     });
   }).finally(forget);
