@@ -4,8 +4,10 @@ import contextlib
 import json
 import re
 import shutil
+import socketserver
 import ssl
 import subprocess
+import threading
 
 import pytest
 from pace import CONTENT
@@ -72,6 +74,27 @@ def test_a_certificate_from_key_tls_serves_the_command_line_and_nmos(tmp_path):
         ask(plant, "route", "list", "--ca", tmp_path / "authority.crt")
         connection.request("GET", "/x-nmos/node/v1.3/self")
         assert json.load(connection.getresponse())["api"]["endpoints"][0]["protocol"] == "https"
+
+
+@pytest.mark.parametrize("has_tls, remedy", [(True, "authority.crt as --ca"), (False, "that address has no TLS")])
+def test_a_failure_of_tls_is_given_its_own_remedy(tmp_path, has_tls, remedy):
+    assert corvane("key", "tls", "desk", "--out", tmp_path).returncode == 0
+
+    class Handler(socketserver.BaseRequestHandler):
+        def handle(self):
+            with contextlib.suppress(OSError):
+                self.request.recv(1 << 16)
+                self.request.sendall(b"HTTP/1.1 400 Bad Request\r\n\r\n")
+
+    with socketserver.TCPServer(("127.0.0.1", 0), Handler) as server:
+        if has_tls:
+            tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+            tls.load_cert_chain(tmp_path / "machine.crt", tmp_path / "machine.key")
+            server.socket = tls.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever).start()
+        done = corvane("route", "list", "--controller", f"https://127.0.0.1:{server.server_address[1]}", "--wait", 2)
+        server.shutdown()
+    assert remedy in done.stderr
 
 
 def test_two_controllers_are_refused_a_store_that_they_cannot_share(tmp_path):

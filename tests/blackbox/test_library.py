@@ -287,3 +287,9 @@ def test_two_sources_that_share_an_output_each_get_all_of_its_sound(tmp_path):
     for first in (1, 2):
         heard = np.fromfile(tmp_path / f"from-{first}", "<i4").reshape(50 * 240, 2)
         assert (np.diff(heard, axis=0) % RATE == 1).all()
+
+
+def test_the_library_links_nothing_that_only_a_controller_or_a_service_needs():
+    needed = run("readelf", "--dynamic", BUILD / "libcorvane.so")
+    assert "libsodium" in needed
+    assert not [name for name in ("libsqlite", "liblo.", "libprometheus", "libssl", "libsystemd") if name in needed]
