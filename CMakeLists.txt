@@ -23,6 +23,7 @@ endif()
 if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND CMAKE_CXX_COMPILER_VERSION VERSION_GREATER_EQUAL 13)
   # These versions warn of paths that cannot run, even inside their own std::vector. The sanitizers check bounds.
   add_compile_options(-Wno-array-bounds)
+  set_property(SOURCE src/http/server.cpp PROPERTY COMPILE_OPTIONS -Wno-maybe-uninitialized) # in Asio's thread pool
 endif()
 if(CMAKE_CXX_COMPILER_ID STREQUAL Clang)
   # Clang 14 misses a capture that only a generic lambda uses, and dislikes the braces that std::array elides.

@@ -29,7 +29,7 @@ struct Arguments {
 
 /// Up to a byte more than `most`, so that its reader refuses a longer one.
 Result<std::string> read_file(const std::string& path, std::size_t most) {
-  const std::unique_ptr<std::FILE, decltype(&std::fclose)> file(std::fopen(path.c_str(), "rb"), std::fclose);
+  const std::unique_ptr<std::FILE, int (*)(std::FILE*)> file(std::fopen(path.c_str(), "rb"), std::fclose);
   std::string bytes;
   for (std::array<char, 64 << 10> block{}; file && bytes.size() <= most;) {
     const std::size_t size = std::fread(block.data(), 1, block.size(), file.get());

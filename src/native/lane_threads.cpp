@@ -10,8 +10,10 @@ namespace {
 /// The lanes have half of the cores each. Devices that share a machine do not all give the same half to their first.
 std::vector<os::Core> cores_of_lane(std::size_t lane, const std::vector<os::Core>& all) {
   if (all.size() < 2) return all;
-  const auto middle = all.begin() + std::ssize(all) / 2;
-  return (lane + getpid()) % 2 == 0 ? std::vector(all.begin(), middle) : std::vector(middle, all.end());
+  std::vector<os::Core> half = all;
+  const auto middle = half.begin() + std::ssize(half) / 2;
+  (lane + getpid()) % 2 == 0 ? half.erase(middle, half.end()) : half.erase(half.begin(), middle);
+  return half;
 }
 
 void run_standby(const std::stop_token& ending, MediaLane& lane, int priority, const std::vector<os::Core>& cores,

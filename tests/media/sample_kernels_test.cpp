@@ -1,6 +1,7 @@
 // The vector loops of each kind of processor, against plain ones.
 #include "media/sample_kernels.hpp"
 
+#include <algorithm>
 #include <cmath>
 
 #include "base/random.hpp"

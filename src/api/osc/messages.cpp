@@ -10,7 +10,7 @@
 namespace corvane::api::osc {
 namespace {
 
-using Owned = std::unique_ptr<void, decltype(&lo_message_free)>;
+using Owned = std::unique_ptr<std::remove_pointer_t<lo_message>, decltype(&lo_message_free)>;
 
 constexpr std::string_view kBundle{"#bundle\0", 8};
 constexpr std::size_t kBundleHeader = 16;
