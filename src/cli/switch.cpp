@@ -18,6 +18,7 @@
 #include "show/names.hpp"
 #include "show/tree.hpp"
 #include "switching/machine_plan.hpp"
+#include "switching/trunk_tick.hpp"
 
 namespace corvane::cli {
 namespace {
@@ -150,7 +151,8 @@ Result<Exit> run_until_stopped(std::vector<switching::SwitchPlan> plans, Duratio
     note_progress();
     return interrupted.load();
   };
-  const switching::Options options{.tick = arguments.tick_us ? *arguments.tick_us * 1us : tick};
+  const switching::Options options{.tick = arguments.tick_us ? *arguments.tick_us * 1us : tick,
+                                   .is_tick_on_trunks = !arguments.tick_us && !arguments.machine.empty()};
   const auto& run = hooks.run ? hooks.run : switching::run_switches;
   return run(std::move(plans), options, stop).map([] { return Exit::ok; });
 }

@@ -77,6 +77,12 @@ class Sender {
   /// while, so the backlog that a renumbering makes is not skipped.
   void allow_for(Duration head_start) { allowance_ = head_start; }
 
+  /// For a sender whose packets wait up to so long for their turn, by design. So much is no backlog.
+  void allow_for_hold(Duration hold) { hold_ = hold; }
+
+  /// After due() has named no packet: whether one is overdue, and waits only for the next burst.
+  bool is_catching_up(ShowTime now) const { return next_time_ <= now; }
+
   /// Takes all that has been set in `described`, and keeps its own progress. Safe in real time.
   void follow(const Sender& described) {
     const bool is_first = info_.is_first;
@@ -220,8 +226,8 @@ class Sender {
     const Duration gap = now - last_burst;
     // On a starved host turns may stay further apart than a burst is long, and the backlog would then only grow.
     const bool was_behind = burst_ends_ < last_burst;
-    Duration length = std::max(kLongestBurst, was_behind ? 2 * gap : 0ns);
-    const bool has_backlog = next_time_ + kLeastHeadStart < now;
+    Duration length = std::max(kLongestBurst + hold_, was_behind ? 2 * gap : 0ns);
+    const bool has_backlog = next_time_ + kLeastHeadStart + hold_ < now;
     has_skipped_ &= has_backlog;
     if (!has_backlog) spent_ = 0ns;
     if (head_start_ && has_backlog) {
@@ -273,6 +279,7 @@ class Sender {
   Duration latency_;        ///< that a backlog must meet, to be sent ahead of newer packets
   LatencyRange latencies_;  ///< of all receivers
   Duration allowance_{};
+  Duration hold_{};
   SenderInfo info_;
   std::optional<SampleTime> written_until_;
   bool has_only_a_file_ = false;

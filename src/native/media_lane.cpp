@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "native/shared_wake.hpp"
+
 namespace corvane::native {
 namespace {
 
@@ -242,7 +244,8 @@ void MediaLane::take_turn(bool has_rested) {
   has_unrun_batch_ = false;
   begin_batch();
   run_task();
-  pacer_.note({now(), all.packets, !all.full, has_rested, task_->take_least_margin(), millisecond_began(), card()});
+  pacer_.note(
+      {now(), all.packets, !all.full, has_rested, task_->take_least_margin(), millisecond_began(), card(), grid_});
   if (is_standby_ && all.full) due_ = now();
   records_.mark_progress(witness_.now());
   if (sound_card_) sound_card_->set_time(tick());
@@ -262,7 +265,15 @@ LocalTime MediaLane::millisecond_began() {
   return count ? now() - (count->show_time(now()) - ShowTime{}) % 1ms : LocalTime{};
 }
 
+void MediaLane::follow_wake_grid() {
+  const Duration interval = network_.wake_interval();
+  if (interval == 0ns && !grid_.exists()) return;
+  grid_ = {interval, interval > 0ns ? crystal_.read(last_wake_until(witness_.now(), interval)) : LocalTime{}};
+  task_->send_on(grid_);
+}
+
 void MediaLane::run_task() {
+  follow_wake_grid();
   inputs_.update();
   through_card_.update();
   task_->expect_rest(expected_rest_);

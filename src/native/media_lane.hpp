@@ -55,6 +55,7 @@ class MediaLane final : public platform::MediaThread,
   void set_source_ports(std::vector<SourcePort> ports) override {
     for (const Leg leg : kLegs) network_.leg(leg).set_source_ports(ports);
   }
+  void set_shortest_latency(Duration latency) override { network_.set_shortest_latency(latency); }
   void set_unicast_ports(const std::vector<std::uint16_t>& ports) override {
     for (const Leg leg : kLegs) network_.leg(leg).set_unicast_ports(ports);
   }
@@ -90,6 +91,7 @@ class MediaLane final : public platform::MediaThread,
   [[gnu::noinline]] void take_turn(bool has_rested);
   Pacer::Card card() const;
   LocalTime millisecond_began();
+  void follow_wake_grid();
   void run_task();
   LocalTime now() const { return now_; }
   void move_to(TrueTime now) {
@@ -103,7 +105,7 @@ class MediaLane final : public platform::MediaThread,
   void arrived(Leg leg, const wire::Datagram& datagram, TrueTime at) override;
   void foresee(std::span<const Bytes> payloads) override { task_->foresee(payloads); }
 
-  NodeNetwork& network_;  ///< for control, but for lane_woke()
+  NodeNetwork& network_;  ///< for control, but for lane_woke() and wake_interval()
   WakeEvent own_wake_;
   WakeEvent& wake_;  ///< its own, or for the first lane the sound card's
   PerLeg<MediaLeg*> legs_;
@@ -125,6 +127,7 @@ class MediaLane final : public platform::MediaThread,
   LocalTime due_;
   TrueTime sleeps_until_;
   Duration expected_rest_{};  ///< after this turn, going by the last
+  platform::WakeGrid grid_;
   MediaLane* standby_ = nullptr;
   bool is_standby_ = false;
   bool tells_standby_ = false;        ///< of its schedule

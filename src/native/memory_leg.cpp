@@ -70,6 +70,12 @@ MediaLeg& MemoryLeg::add_lane(WakeEvent& wake) {
   return *lanes_.emplace_back(Lane{std::make_unique<MemoryMediaLeg>(leg_, !lanes_.empty()), &wake}).leg;
 }
 
+std::optional<Duration> MemoryLeg::exchange_latency(Duration shortest) {
+  if (!plug_.link()) return std::nullopt;
+  plug_.link()->set_latency(shortest);
+  return plug_.link()->peers_latency();
+}
+
 void MemoryLeg::send(PortId /*port*/, Bytes frame, platform::StampTag tag) {
   if (!counters_.carrier) {
     ++counters_.no_carrier;

@@ -60,6 +60,9 @@ class NetworkLeg {
   virtual void set_source_ports(const std::vector<platform::MediaThread::SourcePort>& /*ports*/) {}
   virtual void set_unicast_ports(const std::vector<std::uint16_t>& ports) = 0;
 
+  /// Tells the switch the show's shortest latency, and returns its answer for WakeInterval::update().
+  virtual std::optional<Duration> exchange_latency(Duration /*shortest*/) { return 0ns; }
+
   // A turn, in this order.
 
   /// Adds the descriptors that are to end control's sleep, and returns when something else must end it.

@@ -10,6 +10,7 @@
 #include "native/evidence_keeper.hpp"
 #include "native/host_clock.hpp"
 #include "native/log_time.hpp"
+#include "native/shared_wake.hpp"
 #include "os/scheduling.hpp"
 #include "show/latency.hpp"
 
@@ -109,7 +110,7 @@ NodeLog::NodeLog(const show::Show& show, NodeId node, std::size_t threads,
   thread_ = std::jthread([this](const std::stop_token& stop) {
     os::wake_with_others();
     for (TrueTime report_due = machine_now(); !stop.stop_requested();) {
-      std::this_thread::sleep_for(pace_.interval());
+      std::this_thread::sleep_for(until_next_drain());
       drain(false);
       if (machine_now() < report_due) continue;
       report_due = machine_now() + kReportInterval;
@@ -172,6 +173,13 @@ std::string NodeLog::stream_name(StreamId stream) {
   const std::scoped_lock lock(names_mutex_);
   if (const auto named = names_.find(stream); named != names_.end()) return named->second;
   return stream < show_.streams.size() ? show_.streams[stream].name : "a stream of an earlier table";
+}
+
+Duration NodeLog::until_next_drain() const {
+  const Duration interval = wake_interval_;
+  if (interval == 0ns) return pace_.interval();
+  const TrueTime now = machine_now();
+  return last_wake_until(now + pace_.interval(), interval) - now;
 }
 
 void NodeLog::drain(bool is_last) {

@@ -39,6 +39,9 @@ class NodeLog final : private evidence::Sink {
   /// A longer latency needs more room, which the logbook's own thread then makes.
   void set_latency(Duration latency) { latency_ = latency; }
 
+  /// See NodeNetwork::wake_interval().
+  void set_wake_interval(Duration interval) { wake_interval_.store(interval, std::memory_order_relaxed); }
+
   /// Whether anything reads the record of each packet.
   bool wants_packets() const { return wants_packets_; }
 
@@ -78,6 +81,7 @@ class NodeLog final : private evidence::Sink {
   void write(const evidence::Record& record) override;
   std::string stream_name(StreamId stream);
   std::size_t room_for(std::size_t thread) const;
+  Duration until_next_drain() const;
   void drain(bool is_last);
   void empty_queues();
   void tell(const evidence::Record& record);
@@ -89,6 +93,7 @@ class NodeLog final : private evidence::Sink {
   const show::Show& show_;
   const show::Node& node_;
   std::atomic<Duration> latency_;
+  std::atomic<Duration> wake_interval_{};
   std::vector<std::unique_ptr<evidence::Sink>> sinks_;
   bool wants_packets_;
   bool wants_samples_;  ///< a listener or a program may, and the evidence does not

@@ -62,7 +62,14 @@ void NodeNetwork::wait(TrueTime until, Sleep sleep) {
   watched_.assign(1, woken_.to_watch());
   for (const Leg leg : kLegs) until = std::min(until, legs_[leg]->watch(watched_, sleep));
   const TrueTime now = machine_now();
-  if (is_on_memory_ports_ && sleep == Sleep::through_timing) until = with_lane(until, now, lane_woke_.get());
+  wake_interval_.set(wake_choice_.update(
+      now, shortest_latency_,
+      {legs_.red->exchange_latency(shortest_latency_), legs_.blue->exchange_latency(shortest_latency_)}));
+  if (wake_interval() > 0ns) {
+    until = on_wake_grid(until, now, wake_interval());
+  } else if (is_on_memory_ports_ && sleep == Sleep::through_timing) {
+    until = with_lane(until, now, lane_woke_.get());
+  }
   wait_for(watched_, until - now);
 }
 

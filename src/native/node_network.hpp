@@ -7,6 +7,7 @@
 #include "native/network_leg.hpp"
 #include "native/peer_exit_probe.hpp"
 #include "native/time_sources.hpp"
+#include "native/wake_interval.hpp"
 #include "recording/status_recorder.hpp"
 
 namespace corvane::native {
@@ -26,10 +27,14 @@ class NodeNetwork final : public platform::Network, public recording::DiscardCou
 
   NetworkLeg& leg(Leg which) { return *legs_[which]; }
 
-  /// Any thread may raise it, to end wait().
   /// When the first lane's timer last woke it, if that is on a grid of milliseconds. Only that lane writes it.
   Relaxed<TrueTime>& lane_woke() { return lane_woke_; }
 
+  /// Of the grid on the machine's clock on which the node's threads wake, or zero. Any thread may ask.
+  Duration wake_interval() const { return wake_interval_.get(); }
+  void set_shortest_latency(Duration latency) { shortest_latency_ = latency; }
+
+  /// Any thread may raise it, to end wait().
   WakeEvent& control_wake() { return woken_; }
 
   /// Sleeps until `until` at most.
@@ -65,6 +70,9 @@ class NodeNetwork final : public platform::Network, public recording::DiscardCou
   std::vector<pollfd> watched_;
   bool is_on_memory_ports_ = false;
   Relaxed<TrueTime> lane_woke_;
+  Relaxed<Duration> wake_interval_;
+  Duration shortest_latency_{};
+  WakeInterval wake_choice_;
 };
 
 }  // namespace corvane::native

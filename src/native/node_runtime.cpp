@@ -171,6 +171,7 @@ void NodeRuntime::run_control(const StopCheck& stop) {
     const LocalTime now = clock_.now();
     network_.wait(witness_.now() + (std::min(wake_, now + (rests_ ? kControlRest : kLongestSleep)) - now),
                   how_to_sleep());
+    log_.set_wake_interval(network_.wake_interval());
     network_.collect(*this);
     take_turn();
     if (const std::optional<Error> trouble = network_.take_trouble()) spdlog::warn(trouble->message);
@@ -178,11 +179,14 @@ void NodeRuntime::run_control(const StopCheck& stop) {
   clock_.write_reading();
 }
 
-// A device that is locked needs PTP's messages only by its next turn. Each would otherwise wake it by itself.
+// A device that is locked needs PTP's messages only by its next turn. Each would otherwise wake it by itself. So does
+// one that follows across trunks, where it never locks.
 Sleep NodeRuntime::how_to_sleep() const {
   if (rests_) return Sleep::through_all_messages;
-  const bool is_locked = status_recorder_.last_status().state == timing::LockState::locked;
-  return !lanes_.empty() && is_locked ? Sleep::through_timing : Sleep::through_nothing;
+  const timing::ClockStatus& status = status_recorder_.last_status();
+  const bool is_settled =
+      status.state == timing::LockState::locked || (network_.wake_interval() > 0ns && status.source);
+  return !lanes_.empty() && is_settled ? Sleep::through_timing : Sleep::through_nothing;
 }
 
 void NodeRuntime::take_turn() {

@@ -59,10 +59,16 @@ void Pacer::note_by_card(const Turn& turn) {
 }
 
 // A rest that gathers nothing is the last, since the packets that it missed may come with no time to spare.
+// But senders on a grid send in bursts, which a rest may just miss. No deadline comes before the last packet's.
 void Pacer::note_at_leisure(const Turn& turn) {
-  const Duration rest = std::min(tick_, note_margin(turn) / 2);
-  resting_ = turn.is_drained && rest >= kShortestRest && turn.now - last_packet_ < rest * 3 / 4;
-  tick_ends_ = platform::on_grid(turn.millisecond_began + kWakePhase, 1ms, turn.now + rest, turn.now);
+  const Duration usable = note_margin(turn) / 2;
+  const Duration rest = std::min(tick_, usable);
+  const Duration silence = turn.now - last_packet_;
+  const bool is_between_bursts = turn.grid.exists() && silence < std::min(kMarginWindow, usable - rest);
+  resting_ = turn.is_drained && rest >= kShortestRest && (silence < rest * 3 / 4 || is_between_bursts);
+  tick_ends_ = turn.grid.exists() && rest >= turn.grid.interval
+                   ? turn.grid.last_until(turn.now + rest + platform::kEarlyWake)
+                   : platform::on_grid(turn.millisecond_began + kWakePhase, 1ms, turn.now + rest, turn.now);
 }
 
 // After a rest that gathered a card's burst, the next begins with the first packet, so that a burst costs two wake-ups.

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/time.hpp"
+#include "platform/wake_grid.hpp"
 
 namespace corvane::native {
 
@@ -47,6 +48,7 @@ class Pacer {
     Duration least_margin = Duration::max();  ///< from a played packet's arrival until it fires
     LocalTime millisecond_began{};            ///< of show time
     Card card{};
+    platform::WakeGrid grid{};
   };
   void note(const Turn& turn);
 

@@ -14,4 +14,12 @@ constexpr TrueTime with_lane(TrueTime until, TrueTime now, TrueTime lane_woke) {
   return lane_woke + std::chrono::ceil<std::chrono::milliseconds>(until - lane_woke);
 }
 
+/// The grid counts from the zero of the machine's raw clock, which all its processes share.
+constexpr TrueTime last_wake_until(TrueTime time, Duration interval) { return time - (time - TrueTime{}) % interval; }
+
+/// The end of a sleep from `now`, put off to the machine's platform::WakeGrid. A short sleep is left as it is.
+constexpr TrueTime on_wake_grid(TrueTime until, TrueTime now, Duration interval) {
+  return until < now + 2 * interval ? until : last_wake_until(until + interval - 1ns, interval);
+}
+
 }  // namespace corvane::native

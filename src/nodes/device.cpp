@@ -145,7 +145,10 @@ void Device::publish_senders() {
       ports.push_back({port.value_or(groups), groups});
     }
   }
-  if (platform_.media_thread) platform_.media_thread->set_source_ports(std::move(ports));
+  if (platform_.media_thread) {
+    platform_.media_thread->set_source_ports(std::move(ports));
+    platform_.media_thread->set_shortest_latency(own_latencies_.with(of_show).shortest);
+  }
   make_room();
   engine_.set_senders(senders_);
 }

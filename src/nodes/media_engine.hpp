@@ -25,6 +25,7 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
   void foresee(std::span<const Bytes> payloads) override { player_.foresee(payloads); }
   LocalTime run() override;
   void expect_rest(Duration rest) override { player_.expect_rest(rest); }
+  void send_on(const platform::WakeGrid& grid) override { grid_ = grid; }
   void forecast(Forecast& forecast) override;
   Duration take_least_margin() override { return std::exchange(least_margin_, Duration::max()); }
 
@@ -67,6 +68,7 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
   void publish();
   bool is_of_a_feed(Leg leg, const wire::Datagram& datagram, LocalTime arrived);
   ShowTime send_due(Running& running, ShowTime now);
+  ShowTime next_on_grid(ShowTime due) const;
 
   media::HandOver play(media::Block block) override;
   bool takes_groups() const override { return converters_.takes_groups(); }
@@ -106,6 +108,7 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
   std::optional<bool> muted_;  ///< as the converters were last told
   Duration waited_{};          ///< by the present packet, since it arrived
   Duration least_margin_ = Duration::max();
+  platform::WakeGrid grid_;
   std::vector<std::shared_ptr<Running>> senders_;
   std::vector<std::shared_ptr<media::FeedInput>> feeds_;  ///< of those senders
   SourceKeys source_keys_;

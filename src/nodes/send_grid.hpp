@@ -1,4 +1,4 @@
-// When a lane sends the packets of a small picture, which would otherwise each wake it at an instant of their own.
+// When a lane sends packets that would otherwise each wake it at an instant of their own.
 #pragma once
 
 #include "nodes/sending.hpp"
@@ -14,6 +14,12 @@ inline bool goes_each_millisecond(const media::Sender& sender) {
   const auto* video = std::get_if<media::VideoFormat>(&sender.stream().format);
   return video != nullptr && video->pacing == media::Pacing::even && sender.latencies().shortest >= 8ms &&
          sender.packetiser().cadence().packets_per_second() <= kBurstPackets * 1000;
+}
+
+/// Whether its packets wait for the grid. A sound card, a program or a feed brings turns at times of its own, and
+/// has taken some of the latency already.
+inline bool goes_on_grid(const Sending& sending, const platform::WakeGrid& grid, Duration capture_delay) {
+  return grid.exists() && capture_delay <= 0ns && !sending.feed && !sending.goes_in_bursts();
 }
 
 /// When a lane with a thread of its own sends the packet that is due at `due`.

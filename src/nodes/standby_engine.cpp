@@ -47,13 +47,22 @@ LocalTime StandbyEngine::run() {
   return clock.local_now() + (is_first_lane_busy ? std::max(interval() / 2, kOverdue) : interval());
 }
 
+/// How long ago the first lane last had to send the stream, beyond kOverdue.
+Duration StandbyEngine::first_lanes_wait(const Sending& sending, ShowTime now) const {
+  if (grid_.exists() && goes_on_grid(sending, grid_, platform_.converters().capture_delay(sending.sender.stream()))) {
+    const LocalTime overdue = player_.clock().local_now() - kOverdue;
+    return overdue - grid_.last_until(overdue);
+  }
+  return goes_each_millisecond(sending.sender) ? Duration{(now - kOverdue).ns} % 1ms : 0ns;
+}
+
 // A backlog goes at twice its own speed at most, so that a long stall of both lanes ends in no burst.
 void StandbyEngine::send_overdue(const Stream& stream, ShowTime now) {
   const media::Sender& sender = stream.sending.sender;
   const media::Cadence& cadence = sender.packetiser().cadence();
   media::Renumbering renumbering = player_.clock().renumbering();
-  const Duration first_lanes_wait = goes_each_millisecond(sender) ? Duration{(now - kOverdue).ns} % 1ms : 0ns;
-  const ShowTime overdue = now + cadence.head_start(renumbering.total) - kOverdue - first_lanes_wait;
+  const ShowTime overdue =
+      now + cadence.head_start(renumbering.total) - kOverdue - first_lanes_wait(stream.sending, now);
   media::PacketNumber packet = stream.progress->next.get();
   if (packet == 0 || cadence.send_time(packet) > overdue) return;
   if (!platform_.converters().has_source(sender.stream())) return;

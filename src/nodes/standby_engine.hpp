@@ -26,6 +26,7 @@ class StandbyEngine final : public platform::MediaTask, private media::StandbyPl
   void on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) override;
   void foresee(std::span<const Bytes> payloads) override { player_.foresee(payloads); }
   LocalTime run() override;
+  void send_on(const platform::WakeGrid& grid) override { grid_ = grid; }
 
   // For control.
 
@@ -40,6 +41,7 @@ class StandbyEngine final : public platform::MediaTask, private media::StandbyPl
  private:
   media::HandOver play(media::Block block) override;
   void send_overdue(const Stream& stream, ShowTime now);
+  Duration first_lanes_wait(const Sending& sending, ShowTime now) const;
   Duration interval() const;
 
   platform::MediaPlatform& platform_;
@@ -50,6 +52,7 @@ class StandbyEngine final : public platform::MediaTask, private media::StandbyPl
   Relaxed<std::uint64_t> takeovers_;
   bool has_covered_ = false;  ///< in this turn
   LocalTime takeover_ends_;
+  platform::WakeGrid grid_;
   media::StandbyPlayer player_;
   Published<std::vector<Stream>> streams_;
   Published<std::vector<std::shared_ptr<media::FeedInput>>> feeds_;

@@ -7,6 +7,7 @@
 #include "base/forecast.hpp"
 #include "platform/converters.hpp"
 #include "platform/reporter.hpp"
+#include "platform/wake_grid.hpp"
 #include "wire/datagram.hpp"
 
 namespace corvane::platform {
@@ -52,6 +53,9 @@ class MediaTask {
   /// The turn after this one comes within `rest` in any case, so what can be done early need not ask for its own.
   virtual void expect_rest(Duration /*rest*/) {}
 
+  /// Until the next call, packets that are to be sent may wait for the grid's next instant.
+  virtual void send_on(const WakeGrid& /*grid*/) {}
+
   /// After a turn, for the next.
   virtual void forecast(Forecast& /*forecast*/) {}
 
@@ -80,6 +84,9 @@ class MediaThread : public MediaPlatform {
 
   /// So many packets, coming and going, may have to wait on each leg while the task is held up.
   virtual void make_room_for(std::size_t packets) = 0;
+
+  /// Of any receiver in the show.
+  virtual void set_shortest_latency(Duration /*latency*/) {}
 
   struct SourcePort {
     std::uint16_t wanted = 0;

@@ -82,6 +82,7 @@ Result<std::shared_ptr<MemoryLink>> Jack::accept(bool enabled) {
   if (!media_bell || !alarm) return refused("take a plug at " + path_.string());
   auto link = std::make_shared<MemoryLink>(MemoryLink::End::jack, std::move(*memory), blocks, std::move(plug),
                                            std::move(media_bell), std::move(alarm));
+  link->set_latency(options_.latency);
   link->set_enabled(enabled);
   const Greeting greeting{.address = options_.address, .blocks = blocks};
   return send_greeting(socket, greeting, {link->memory_descriptor(), plugs_media_bell.number(), plugs_alarm.number()})

@@ -15,6 +15,7 @@ struct JackOptions {
   std::uint64_t bits_per_second = 1'000'000'000;  ///< each ring has room for 100 ms of this, from 1 to 32 MiB
   std::vector<uid_t> users{};                     ///< who may plug in, besides this program's own user and root
   std::optional<gid_t> group{};                   ///< so may a program that runs with this as its own group
+  Duration latency{};                             ///< see MemoryLink::set_latency()
 };
 
 class Jack {

@@ -24,6 +24,7 @@ struct MemoryLink::Flags {
   Bell::Flag media_armed;
   Bell::Flag alarm_armed;
   std::atomic<FrameRing::Position> no_second_reader;
+  std::atomic<Duration> latency;
 
   alignas(64) Bell::Flag control_armed;
 };
@@ -73,6 +74,14 @@ void MemoryLink::set_alarm(TrueTime at) { flags_of(own_).alarm.store(at, std::me
 TrueTime MemoryLink::alarm() const { return flags_of(own_).alarm.load(std::memory_order_relaxed); }
 
 TrueTime MemoryLink::peers_alarm() const { return flags_of(peer_).alarm.load(std::memory_order_relaxed); }
+
+// A store would take the line from the other end's core each time.
+void MemoryLink::set_latency(Duration latency) {
+  std::atomic<Duration>& own = flags_of(own_).latency;
+  if (own.load(std::memory_order_relaxed) != latency) own.store(latency, std::memory_order_relaxed);
+}
+
+Duration MemoryLink::peers_latency() const { return flags_of(peer_).latency.load(std::memory_order_relaxed); }
 
 bool MemoryLink::has_carrier() const {
   return is_enabled_ && flags_of(peer_).is_disabled.load(std::memory_order_relaxed) == 0;

@@ -46,6 +46,11 @@ class MemoryLink {
   TrueTime alarm() const;
   TrueTime peers_alarm() const;
 
+  /// Zero until it is set. A switch gives the latency for whose platform::WakeGrid it has room, and a device gives the
+  /// shortest that its show has now.
+  void set_latency(Duration latency);
+  Duration peers_latency() const;
+
   /// True unless either end has disabled it. A change rings the control bell.
   bool has_carrier() const;
   void set_enabled(bool enabled);

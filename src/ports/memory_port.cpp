@@ -80,6 +80,8 @@ class MemoryPort : public Port {
     if (link_) link_->set_enabled(enabled);
   }
 
+  Duration peers_latency() const final { return link_ ? link_->peers_latency() : 0ns; }
+
   std::uint64_t losses() const final { return losses_ + losses_on_link(); }
 
  protected:

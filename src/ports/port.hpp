@@ -57,6 +57,9 @@ class Port {
   virtual bool stamps_departures() const { return false; }
   virtual timing::StampQuality stamp_quality() const { return {}; }
 
+  /// The shortest latency in the show, if a device at the far end has said. It is that device's word, and may be false.
+  virtual Duration peers_latency() const { return {}; }
+
   /// How often frames have been lost in the port itself, in either direction.
   virtual std::uint64_t losses() const = 0;
 };

@@ -2,6 +2,7 @@
 
 #include "assembly/switch_config.hpp"
 #include "control/show/key_server.hpp"
+#include "platform/wake_grid.hpp"
 #include "ports/memory_port.hpp"
 #include "show/latency.hpp"
 #include "trunk/udp_port.hpp"
@@ -16,6 +17,14 @@ constexpr Duration kShortestRepair = 20ms;
 /// The real path has the queue, so the switch's own is far faster than that, and holds up nothing.
 fabric::PortSpec spec_of_trunk(std::int64_t bits_per_second) {
   return {.bits_per_second = std::max<std::uint64_t>(4 * bits_per_second, 10'000'000'000), .buffer_bytes = 4 << 20};
+}
+
+/// Devices on a platform::WakeGrid send an interval's packets at once, and two intervals' may meet on the way.
+fabric::PortSpec with_room_for_bursts(fabric::PortSpec spec, std::int64_t bits_per_second, Duration shortest_latency) {
+  const double bytes =
+      static_cast<double>(bits_per_second) / 8 * seconds(2 * platform::wake_interval_for(shortest_latency));
+  spec.buffer_bytes += static_cast<std::uint32_t>(std::min(bytes, 1e9));
+  return spec;
 }
 
 /// Of a switch that is added to the show, with no ports.
@@ -43,10 +52,9 @@ void add_port(SwitchPlan& plan, PortPlan port, fabric::PortKind kind, fabric::Po
 
 }  // namespace
 
-Duration tick_on_trunks(Duration latency) { return std::clamp<Duration>(latency / 100, tick_for(latency), 1ms); }
-
 Result<SwitchPlan> plan_machine_switch(show::Show show, const deploy::MachineSwitch& own, const Cabling& cabling) {
   const Duration latency = std::max(show::latencies(show).longest, kShortestRepair);
+  const Duration shortest = show::latencies(show).shortest;
   SwitchPlan plan{.name = own.name, .config = bare_config(std::move(show), own), .keys = own.keys};
   const auto udp = std::make_shared<trunk::UdpPorts>(wire::Endpoint{{}, own.port});
   for (const deploy::MachineSwitch::Trunk& each : own.trunks) {
@@ -58,17 +66,20 @@ Result<SwitchPlan> plan_machine_switch(show::Show show, const deploy::MachineSwi
     }
     const std::string link_name = each.lower + ".up";
     const OuterLink link{[=](ports::Poller& poller) { return udp->open(poller, link_name, settings); }};
-    add_port(plan, {link_name, spec_of_trunk(each.bits_per_second), link}, fabric::PortKind::trunk, {},
+    const fabric::PortSpec spec =
+        with_room_for_bursts(spec_of_trunk(each.bits_per_second), each.bits_per_second, shortest);
+    add_port(plan, {link_name, spec, link}, fabric::PortKind::trunk, {},
              settings.listener ? timing::Tie::follow : timing::Tie::serve);
   }
   for (const deploy::MachineSwitch::Node& node : own.nodes) {
     const std::string link_name = fmt::format("{}.{}", node.name, name(own.network));
     const auto speed = static_cast<std::uint64_t>(node.bits_per_second);
-    const ports::JackOptions options{node.address, speed, cabling.users, cabling.group};
+    const ports::JackOptions options{node.address, speed, cabling.users, cabling.group, shortest};
     const auto open = [options, socket = cabling.sockets / link_name](ports::Poller& poller) {
       return ports::open_jack_port(poller, socket, options);
     };
-    add_port(plan, {link_name, {speed}, OuterLink{open, true, !node.is_controller}}, fabric::PortKind::host,
+    const fabric::PortSpec spec = with_room_for_bursts({speed}, node.bits_per_second, shortest);
+    add_port(plan, {link_name, spec, OuterLink{open, true, !node.is_controller}}, fabric::PortKind::host,
              fabric::PortGuard::for_host(node.address, !node.is_controller), timing::Tie::by_identity);
   }
   return plan;

@@ -9,7 +9,4 @@ namespace corvane::switching {
 /// The show gives only the timing, the marks and the latency. Its own switches play no part.
 Result<SwitchPlan> plan_machine_switch(show::Show show, const deploy::MachineSwitch& own, const Cabling& cabling);
 
-/// Each turn costs a system call for each trunk, and a datagram too, so a long latency gets fewer turns.
-Duration tick_on_trunks(Duration latency);
-
 }  // namespace corvane::switching

@@ -32,6 +32,9 @@ constexpr Duration kShortestLossOfCarrier = 10ms;
 constexpr std::uint64_t kTurnsBetweenLooks = 4;
 constexpr Duration kStreamsFlowFor = 50ms;
 
+/// After this every port gets a look, or a quiet host's frames would miss their moment in the queues.
+constexpr Duration kLongTick = fabric::kMissedItsMoment / kTurnsBetweenLooks;
+
 /// A backlog is played in steps of this length. All at once, merging what comes from above and from below would take
 /// time as the square of its length, and a switch that had once fallen behind would never catch up.
 constexpr Duration kLongestStep = 500us;
@@ -247,7 +250,8 @@ Result<std::unique_ptr<SwitchGroup>> SwitchGroup::open(std::vector<SwitchPlan> p
 
 SwitchGroup::Turn SwitchGroup::turn(TrueTime now, TrueTime due) {
   OuterPort::Intake intake;
-  const auto round = now < streams_flow_until_ ? std::optional(++rounds_) : std::nullopt;
+  const bool takes_turns = now < streams_flow_until_ && now - last_turn_ < kLongTick;
+  const auto round = takes_turns ? std::optional(++rounds_) : std::nullopt;
   for (const auto& member : members_) member->take_in(now, round, intake);
   if (intake.has_media) streams_flow_until_ = now + kStreamsFlowFor;
   if (const Duration lateness = std::max(now - due, intake.lateness); lateness > kStall) {

@@ -7,11 +7,15 @@
 #include "os/scheduling.hpp"
 #include "ports/waiter.hpp"
 #include "switching/switch_group.hpp"
+#include "switching/trunk_tick.hpp"
 
 namespace corvane::switching {
 namespace {
 
 constexpr Duration kLogInterval = 5s;
+
+/// A change of latency is announced 600 ms ahead.
+constexpr Duration kBetweenChoicesOfTick = 100ms;
 
 /// Says what has been lost or let past since it last spoke.
 class TroubleLog {
@@ -64,15 +68,21 @@ Result<> run_switches(std::vector<SwitchPlan> plans, const Options& options, con
 
   ports::Waiter waiter(poller, options.tick);
   TroubleLog log;
+  Duration tick = options.tick;
+  TrueTime choice_due = options.is_tick_on_trunks ? TrueTime{} : TrueTime::never();
   for (TrueTime due = native::machine_now(); !stop();) {
     const TrueTime now = native::machine_now();
     const SwitchGroup::Turn turn = group.turn(now, due);
     log.note_turn(group, now, now - due);
     if (turn.had_media) waiter.note_media(now);
+    if (now >= choice_due) {
+      choice_due = now + kBetweenChoicesOfTick;
+      waiter.set_tick(tick = shortened_tick(options.tick, group.outer_ports()));
+    }
     // While frames wait in queues another turn is always due within microseconds, and would do little.
     const TrueTime ended = native::machine_now();
-    const TrueTime tick = std::max(now + options.tick, ended + options.tick / 8);
-    due = turn.had_media ? tick : std::max(turn.next, tick);
+    const TrueTime tick_ends = std::max(now + tick, ended + tick / 8);
+    due = turn.had_media ? tick_ends : std::max(turn.next, tick_ends);
     waiter.wait(group.outer_ports(), ended, due);
   }
   group.finish(native::machine_now());

@@ -8,6 +8,7 @@ namespace corvane::switching {
 struct Options {
   Duration tick = 250us;  ///< see tick_for()
   MakeHardware make_hardware = make_machine_hardware;
+  bool is_tick_on_trunks = false;  ///< see shortened_tick()
 };
 
 /// Runs on this thread until `stop`, which is asked after each turn.

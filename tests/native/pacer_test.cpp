@@ -126,5 +126,24 @@ TEST(APacerWithLatencyToSpare, NeverForgetsAStreamThatStaysSlow) {
   }
 }
 
+TEST(APacerOnAGrid, RestsBetweenBurstsButNotThroughAStallOrWithLittleMargin) {
+  const platform::WakeGrid grid{8ms, kNow + 300us};
+  Pacer pacer(100ms, Pacer::Reader::none);
+  const auto note = [&](Duration since, Duration margin) {
+    const LocalTime now = grid.origin + since;
+    pacer.note({.now = now, .packets = margin < 1s ? 8U : 0U, .least_margin = margin, .grid = grid});
+    return pacer.rest_ends(now);
+  };
+  constexpr Duration kNothing = Duration::max();
+  EXPECT_EQ(note(3ms, 85ms), grid.origin + 8ms);
+  EXPECT_EQ(note(8ms - 4us, 85ms), grid.origin + 16ms);
+  EXPECT_EQ(note(16ms + 900us, kNothing), grid.origin + 24ms);
+  EXPECT_EQ(note(24ms, kNothing), grid.origin + 32ms);
+  EXPECT_EQ(note(32ms, kNothing), LocalTime::never());
+
+  EXPECT_EQ(note(40ms, 20ms), grid.origin + 48ms);
+  EXPECT_EQ(note(48ms, kNothing), LocalTime::never());
+}
+
 }  // namespace
 }  // namespace corvane::native

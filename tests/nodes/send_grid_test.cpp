@@ -22,12 +22,15 @@ struct Lane final : QuietPlatform, media::ReceiverActions {
   Duration longest_wait{};
 };
 
-/// A picture of 1,200 packets a second.
+/// Unless it is given another format, it sends a picture of 1,200 packets a second.
 struct Camera {
-  explicit Camera(Duration latency) : engine(latency, first, first, media::Threads::two) {
+  explicit Camera(Duration latency, const media::Format& format = media::VideoFormat{128, 72, 50, 1})
+      : engine(latency, first, first, media::Threads::two) {
     media::Stream stream = eight_channels(9);
-    stream.format = media::VideoFormat{128, 72, 50, 1};
-    engine.set_senders({{media::Sender(stream, latency)}});
+    stream.format = format;
+    media::Sender sender(stream, latency);
+    sender.set_device_rate(500e6, {});
+    engine.set_senders({{sender}});
     engine.receiver().set_clock({}, kNoon);
   }
 
@@ -72,6 +75,40 @@ TEST(ASmallPicture, WaitsForNothingAtAShortLatency) {
   EXPECT_GE(camera.first.sent, 90);
   EXPECT_LT(camera.first.longest_wait, 1us);
 }
+
+constexpr platform::WakeGrid kGrid{8ms, kNoon + 3300us};
+
+struct OnAGrid : testing::TestWithParam<media::Format> {
+  OnAGrid() {
+    device.engine.send_on(kGrid);
+    device.standby.send_on(kGrid);
+    device.run_until(kNoon + 100ms);
+  }
+
+  Camera device{100ms, GetParam()};
+};
+
+TEST_P(OnAGrid, AStreamLeavesOnceEachIntervalAndTheStandbyCoversOnlyAStall) {
+  const int before = device.first.sent;
+  EXPECT_EQ(device.run_until(kNoon + 1100ms), 125);
+  EXPECT_EQ(device.first.sent - before, media::Cadence(GetParam()).packets_per_second());
+  EXPECT_LE(device.first.longest_wait, 8ms);
+  EXPECT_LT(device.first.now - kGrid.last_until(device.first.now), 1us);
+  EXPECT_EQ(device.second.sent, 0);
+
+  device.take_standbys_turn(device.first.now + 300us);
+  EXPECT_GE(device.second.sent, 8);
+}
+
+TEST_P(OnAGrid, AStreamCatchesUpOnAStallWithoutWaitingForTheGrid) {
+  device.first.now += 40ms;
+  device.engine.begin_turn(device.first.now);
+  EXPECT_LT(device.engine.run() - device.first.now, 2ms);
+}
+
+INSTANTIATE_TEST_SUITE_P(, OnAGrid,
+                         testing::Values(eight_channels(9).format, media::AudioFormat{64, 6},
+                                         media::VideoFormat{128, 72, 50, 1}));
 
 }  // namespace
 }  // namespace corvane::nodes

@@ -12,6 +12,7 @@
 #include "show/addresses.hpp"
 #include "show/load.hpp"
 #include "show/tree.hpp"
+#include "switching/trunk_tick.hpp"
 #include "wire/classify.hpp"
 #include "wire/igmp.hpp"
 
@@ -82,7 +83,9 @@ class FakePort final : public ports::Port {
   bool has_carrier() const override { return is_plugged_in; }
   void set_enabled(bool /*enabled*/) override {}
   std::uint64_t losses() const override { return 0; }
+  Duration peers_latency() const override { return latency; }
 
+  Duration latency{};
   bool is_plugged_in = true;
   std::optional<Blob> flood;  ///< without end
   Duration flood_age{};
@@ -347,6 +350,21 @@ TEST_F(Switches, OneProcessNeverHoldsBothNetworks) {
 TEST_F(Switches, AnInterfaceForALinkThatDoesNotLeaveThemIsRefused) {
   EXPECT_TRUE(plan({"stage-red"}, {.interfaces = {{"box.red", "eth1"}, {"stage-red", "eth2"}}}));
   EXPECT_THAT(plan({"stage-red"}, {.interfaces = {{"amp.red", "eth1"}}}).error().message, HasSubstr("amp.red"));
+}
+
+TEST(TheTickOnTrunks, FollowsALatencyThatADeviceSaysIsShorterButOnlySoFar) {
+  const TrueTime now;
+  FakePort device(now);
+  FakePort other(now);
+  const auto tick_at = [&](Duration latency) {
+    device.latency = latency;
+    return shortened_tick(tick_on_trunks(100ms), std::array<ports::Port*, 2>{&device, &other});
+  };
+  EXPECT_EQ(tick_at(0ms), 2ms);
+  EXPECT_EQ(tick_at(Duration::max()), 2ms);
+  EXPECT_EQ(tick_at(-1ms), 2ms);
+  EXPECT_EQ(tick_at(75ms), 1500us);
+  EXPECT_EQ(tick_at(1ns), 1ms);
 }
 
 }  // namespace
