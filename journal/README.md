@@ -142,6 +142,7 @@ Each bug has a page in [bugs/](bugs/README.md). [detailed-rules/](detailed-rules
 | [machines](machines.md) | One gateway on each, one colour to each, and no master of rig time. Every run on real ones. |
 | [real-gear](real-gear.md) | etcd 3.5, switches that drop link-local groups, packets longer than a frame, and a silence that outlasted its cut. |
 | [deploy](deploy.md) | Red and blue as trees of VXLAN tunnels with no router ports, so that a stream goes only where it is wanted. |
+| [fewer-wakes](fewer-wakes.md) | On trunks, a machine's devices wake together and send in bursts. |
 | [real-machines](real-machines.md) | Deployed Stenholt on namespaces and on borrowed machines: every run, and where the time went. |
 | [trunks](trunks.md) | Encrypted, repaired UDP between each machine's own switches, with PTP stamped by the quickest of many probes. |
 | [detours](detours.md) | A stalled or narrow path's frames are sent round by other machines. |

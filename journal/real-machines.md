@@ -100,3 +100,10 @@ The probe shares that load, so it does not show that the hosts would stall so wi
 **Wrong guesses.** That hubs' bandwidth would be the limit: they sent at most 578 Mb/s, and a stalled hub cost only its own leg. That keeping cores awake would cure the stealing: it did for seconds, and not for a night.
 
 **Not traced.** After its pause in night C, one machine's clocks raised "Uncertain time" for over 20 s. Others did now and then, probably while they slewed by under their bound. That no longer raises it, but the change has not run on real machines.
+
+## With fewer wakes
+
+**The question.** The nodes now [wake together, and far less often](fewer-wakes.md). One host cannot say whether that cures the waiting of crowded virtual machines. Does the row at 100 ms hold now, on 12 of them?
+
+**Declared beforehand.** The same night as B: 100 ms, no `grace`, ten minutes, the same five faults, and the probe beside it. No machine is swapped for being slow.
+Short trials without faults come first, on the same machines: the build before and after, ordinary and real-time priorities, and one lane or two. The night uses whichever had the fewest gaps.
