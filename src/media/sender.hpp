@@ -77,7 +77,8 @@ class Sender {
   /// while, so the backlog that a renumbering makes is not skipped.
   void allow_for(Duration head_start) { allowance_ = head_start; }
 
-  /// For a sender whose packets wait up to so long for their turn, by design. So much is no backlog.
+  /// Its next packets are to wait up to so long for their turn. So much is no backlog, and is not skipped even if the
+  /// latency is shortened meanwhile.
   void allow_for_hold(Duration hold) { hold_ = hold; }
 
   /// After due() has named no packet: whether one is overdue, and waits only for the next burst.
@@ -215,7 +216,7 @@ class Sender {
   /// or if all that it has written is too late for the quickest receivers anyway.
   Duration latency_for(PacketNumber from, ShowTime now) const {
     if (!written_until_) [[likely]]
-      return latency_ + allowance_;
+      return std::max(latency_, 2 * hold_) + allowance_;
     const ShowTime written = time_of(*written_until_);
     const bool is_one_buffer = written - packetiser_.cadence().send_time(from) < kLongestBuffer;
     return written + latency_ <= now || (written <= now && is_one_buffer) ? latencies_.longest : latency_ + allowance_;

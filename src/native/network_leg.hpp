@@ -60,7 +60,7 @@ class NetworkLeg {
   virtual void set_source_ports(const std::vector<platform::MediaThread::SourcePort>& /*ports*/) {}
   virtual void set_unicast_ports(const std::vector<std::uint16_t>& ports) = 0;
 
-  /// Tells the switch the show's shortest latency, and returns its answer for WakeInterval::update().
+  /// Tells the switch the show's shortest latency, and returns its answer for choose_wake_interval().
   virtual std::optional<Duration> exchange_latency(Duration /*shortest*/) { return 0ns; }
 
   // A turn, in this order.

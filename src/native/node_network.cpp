@@ -58,13 +58,18 @@ Result<std::unique_ptr<NetworkLeg>> NodeNetwork::open_leg(Leg leg, const Setting
                                      KernelLeg::Settings{settings.fixed_addresses[leg], settings.sockets_only}, woken_);
 }
 
+void NodeNetwork::follow_latency(TrueTime now) {
+  const Duration settled = shortest_latency_.update(now, told_latency_);
+  const Duration said = settled > 0ns ? settled : told_latency_;
+  wake_interval_.set(
+      choose_wake_interval(settled, {legs_.red->exchange_latency(said), legs_.blue->exchange_latency(said)}));
+}
+
 void NodeNetwork::wait(TrueTime until, Sleep sleep) {
   watched_.assign(1, woken_.to_watch());
   for (const Leg leg : kLegs) until = std::min(until, legs_[leg]->watch(watched_, sleep));
   const TrueTime now = machine_now();
-  wake_interval_.set(wake_choice_.update(
-      now, shortest_latency_,
-      {legs_.red->exchange_latency(shortest_latency_), legs_.blue->exchange_latency(shortest_latency_)}));
+  follow_latency(now);
   if (wake_interval() > 0ns) {
     until = on_wake_grid(until, now, wake_interval());
   } else if (is_on_memory_ports_ && sleep == Sleep::through_timing) {

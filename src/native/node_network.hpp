@@ -32,7 +32,7 @@ class NodeNetwork final : public platform::Network, public recording::DiscardCou
 
   /// Of the grid on the machine's clock on which the node's threads wake, or zero. Any thread may ask.
   Duration wake_interval() const { return wake_interval_.get(); }
-  void set_shortest_latency(Duration latency) { shortest_latency_ = latency; }
+  void set_shortest_latency(Duration latency) { told_latency_ = latency; }
 
   /// Any thread may raise it, to end wait().
   WakeEvent& control_wake() { return woken_; }
@@ -63,6 +63,8 @@ class NodeNetwork final : public platform::Network, public recording::DiscardCou
 
   Result<std::unique_ptr<NetworkLeg>> open_leg(Leg leg, const Settings& settings);
 
+  void follow_latency(TrueTime now);
+
   WakeEvent woken_;
   PortStamps exact_stamps_;
   PerLeg<std::unique_ptr<NetworkLeg>> legs_;
@@ -71,8 +73,8 @@ class NodeNetwork final : public platform::Network, public recording::DiscardCou
   bool is_on_memory_ports_ = false;
   Relaxed<TrueTime> lane_woke_;
   Relaxed<Duration> wake_interval_;
-  Duration shortest_latency_{};
-  WakeInterval wake_choice_;
+  Duration told_latency_{};
+  ShortestLatency shortest_latency_;
 };
 
 }  // namespace corvane::native

@@ -11,26 +11,30 @@
 
 namespace corvane::native {
 
-class WakeInterval {
+/// The shortest latency that a receiver may still have. A device learns of a longer one before they change to it.
+class ShortestLatency {
  public:
-  /// A device learns of a longer latency before its receivers have changed to it.
   static constexpr Duration kBeforeGrowing = 2s;
 
-  /// `of_switches` has the latency for which each leg's switch takes packets in bursts: zero if it takes none, and
-  /// empty if the leg is not plugged in.
-  Duration update(TrueTime now, Duration shortest_latency, PerLeg<std::optional<Duration>> of_switches) {
-    Duration latency = of_switches.red || of_switches.blue ? shortest_latency : 0ns;
-    for (const Leg leg : kLegs) latency = std::min(latency, of_switches[leg].value_or(latency));
-    const Duration allowed = platform::wake_interval_for(latency);
-    if (std::exchange(allowed_, allowed) != allowed) allowed_since_ = now;
-    if (allowed < interval_ || now - allowed_since_ >= kBeforeGrowing) interval_ = allowed;
-    return interval_;
+  /// Zero for the first kBeforeGrowing.
+  Duration update(TrueTime now, Duration told) {
+    if (std::exchange(told_, told) != told) told_since_ = now;
+    if (told < settled_ || now - told_since_ >= kBeforeGrowing) settled_ = told;
+    return settled_;
   }
 
  private:
-  Duration interval_{};
-  Duration allowed_{};
-  TrueTime allowed_since_;
+  Duration settled_{};
+  Duration told_{};
+  TrueTime told_since_;
 };
+
+/// `of_switches` has the latency for which each leg's switch takes packets in bursts: zero if it takes none, and empty
+/// if the leg is not plugged in.
+inline Duration choose_wake_interval(Duration shortest_latency, PerLeg<std::optional<Duration>> of_switches) {
+  Duration latency = of_switches.red || of_switches.blue ? shortest_latency : 0ns;
+  for (const Leg leg : kLegs) latency = std::min(latency, of_switches[leg].value_or(latency));
+  return platform::wake_interval_for(latency);
+}
 
 }  // namespace corvane::native

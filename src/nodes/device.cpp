@@ -147,7 +147,8 @@ void Device::publish_senders() {
   }
   if (platform_.media_thread) {
     platform_.media_thread->set_source_ports(std::move(ports));
-    platform_.media_thread->set_shortest_latency(own_latencies_.with(of_show).shortest);
+    // The settings have a new latency well before it is in force.
+    platform_.media_thread->set_shortest_latency(own_latencies_.with(of_show).with(tracker.own().latency).shortest);
   }
   make_room();
   engine_.set_senders(senders_);

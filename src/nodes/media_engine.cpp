@@ -176,8 +176,6 @@ ShowTime MediaEngine::send_due(Running& running, ShowTime now) {
   if (capture_delay > 0ns && !sender.packetiser().cadence().is_video()) batch_.begin_period();
   if (capture_delay > 0ns)
     sender.note_source(converters_.missing_channels(sender.stream()), converters_.written_until(sender.stream()));
-  const bool is_on_grid = goes_on_grid(running.sending, grid_, capture_delay);
-  sender.allow_for_hold(is_on_grid ? grid_.interval : 0ns);
   const auto next_due = [&] {
     if (running.progress && !sender.info().is_first) {
       const media::PacketNumber next = running.progress->next.get();  // read first, so that no skip before it is missed
@@ -212,6 +210,8 @@ ShowTime MediaEngine::send_due(Running& running, ShowTime now) {
     batch_.add(nullptr, *packet);
   }
   const ShowTime due = sender.next_time() + delay;
+  const bool is_on_grid = goes_on_grid(running.sending, grid_, capture_delay);
+  sender.allow_for_hold(is_on_grid ? grid_.interval : 0ns);
   if (is_on_grid && !sender.is_catching_up(now - delay)) return next_on_grid(due);
   return threads_ == media::Threads::one ? due : turn_to_send(running.sending, due);
 }
