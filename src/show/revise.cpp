@@ -1,10 +1,6 @@
 #include "show/revise.hpp"
 
 #include <algorithm>
-#include <array>
-#include <functional>
-#include <map>
-#include <unordered_map>
 #include <unordered_set>
 #include <utility>
 
@@ -12,85 +8,15 @@
 #include "show/backups.hpp"
 #include "show/box_names.hpp"
 #include "show/card_inputs.hpp"
-#include "show/feeds.hpp"
 #include "show/identity.hpp"
 #include "show/labels.hpp"
+#include "show/revision_checks.hpp"
 #include "show/tree.hpp"
 #include "show/voters.hpp"
 #include "timing/settings.hpp"
-#include "wire/address_text.hpp"
 
 namespace corvane::show {
 namespace {
-
-/// For each position in one list, the position in another.
-using Positions = std::vector<std::uint32_t>;
-constexpr std::uint32_t kUnmatched = ~std::uint32_t{};
-
-std::pair<Uid, std::uint32_t> id_of(const Node& node) { return {node.uid, node.birth}; }
-std::pair<Uid, std::uint32_t> id_of(const Stream& stream) { return {stream.media.uid, stream.media.birth}; }
-
-/// Where each of the file's things goes in the next version.
-template <class Thing>
-Positions match(const std::vector<Thing>& current, const std::vector<Thing>& file) {
-  std::unordered_map<std::string_view, std::uint32_t> unclaimed;
-  for (std::uint32_t position = 0; position < current.size(); ++position) {
-    if (!current[position].removed) unclaimed[current[position].name] = position;
-  }
-  Positions positions(file.size(), kUnmatched);
-  std::map<std::pair<Uid, std::uint32_t>, std::uint32_t> by_id;
-  for (const auto& [name, position] : unclaimed) by_id[id_of(current[position])] = position;
-  for (std::size_t each = 0; each < file.size(); ++each) {
-    const auto found = by_id.find(id_of(file[each]));
-    if (!file[each].has_written_id || found == by_id.end() || !can_become(current[found->second], file[each])) continue;
-    unclaimed.erase(current[positions[each] = found->second].name);
-  }
-  const auto claim_by = [&](std::string Thing::*name, bool only_if_renamed_already) {
-    for (std::size_t each = 0; each < file.size(); ++each) {
-      const Thing& next = file[each];
-      const auto found = unclaimed.find(next.*name);
-      if (positions[each] != kUnmatched || found == unclaimed.end()) continue;
-      const Thing& old = current[found->second];
-      const bool is_used =
-          !next.was.empty() && next.restored_was.value_or(next.was) == old.restored_was.value_or(old.was);
-      if (!can_become(old, next) || (only_if_renamed_already && !is_used)) continue;
-      positions[each] = found->second;
-      unclaimed.erase(found);
-    }
-  };
-  // A `was` may stay in the file, and must not rename anything a second time.
-  claim_by(&Thing::name, true);
-  // Where two things say that they were one, the file does not say which it has become.
-  std::unordered_set<std::string_view> former_names;
-  for (std::size_t each = 0; each < file.size(); ++each) {
-    if (positions[each] == kUnmatched && !former_names.insert(file[each].was).second) unclaimed.erase(file[each].was);
-  }
-  claim_by(&Thing::was, false);
-  claim_by(&Thing::name, false);
-  // A file from before a rename means the same box, which keeps its first name. A stream's old name may mean any sound.
-  if constexpr (std::is_same_v<Thing, Node>) {
-    std::unordered_map<Uid, std::uint32_t> by_uid;
-    for (const auto& [name, position] : unclaimed) {
-      if (!current[position].was.empty()) by_uid[current[position].uid] = position;
-    }
-    // A controller speaks under the uid of its own file, so one that is put back must be the same node again.
-    for (std::uint32_t position = 0; position < current.size(); ++position) {
-      const Node& node = current[position];
-      if (node.removed && node.role == Role::controller) by_uid[node.uid] = position;
-    }
-    for (std::size_t each = 0; each < file.size(); ++each) {
-      const auto found = by_uid.find(file[each].uid);
-      if (positions[each] == kUnmatched && found != by_uid.end() && can_become(current[found->second], file[each]))
-        positions[each] = found->second;
-    }
-  }
-
-  auto end = static_cast<std::uint32_t>(current.size());
-  for (std::uint32_t& position : positions) {
-    if (position == kUnmatched) position = end++;
-  }
-  return positions;
-}
 
 template <class Thing>
 void note_rename(const Thing& old, Thing& next) {
@@ -280,157 +206,6 @@ Positions erase_removed(std::vector<Thing>& things) {
   return positions;
 }
 
-/// A removed grandmaster stops, and keeps its seat. A removed device still votes, but may be taken away at any time.
-Result<> check_quorum(const Show& current, const Show& next) {
-  const auto still_votes = [](const Node& node) { return node.voter && !node.removed; };
-  const auto left = std::ranges::count_if(next.nodes, still_votes);
-  const auto seats = std::ranges::count_if(next.nodes, &Node::voter);
-  if (2 * left > seats) return {};
-  for (NodeId id = 0; id < current.nodes.size(); ++id) {
-    if (!still_votes(current.nodes[id]) || !next.nodes[id].removed) continue;
-    return fail(
-        "this file leaves {1} of the show's {2} voters, too few for a lock; keep \"{0}\", or write was = \"{0}\" on "
-        "the node that takes its place",
-        current.nodes[id].name, left, seats);
-  }
-  return {};
-}
-
-/// A show keeps its voters for life. A file that is silent about them leaves them as they are.
-Result<> check_votes(const Show& current, const Show& file, const Positions& positions, const Show& next) {
-  const bool has_new_rule = file.voters_in_file && file.voters_in_file != current.voters_in_file;
-  for (std::size_t each = 0; each < file.nodes.size(); ++each) {
-    const Node& node = file.nodes[each];
-    const Node* old = positions[each] < current.nodes.size() ? &current.nodes[positions[each]] : nullptr;
-    const bool votes = next.nodes[positions[each]].voter;
-    if (node.voter == votes) continue;
-    if (!node.voter_in_file) {
-      if (!has_new_rule || !votes) continue;
-      return fail("`voters` would take the vote from \"{}\", and a show keeps its voters for life; leave `voters` out",
-                  node.name);
-    }
-    if (old && old->voter_in_file == node.voter_in_file) continue;
-    return fail("\"{}\" cannot {} a vote, as a show keeps its voters for life; leave its `voter` out", node.name,
-                votes ? "lose" : "gain");
-  }
-  return {};
-}
-
-/// Whether a file's uid comes from an `id`, and not from the names. See assign_identities().
-bool is_written(Uid uid, const std::string& name, const std::string& was, Uid scope) {
-  constexpr Uid kMostAttempts = 4;
-  for (Uid attempt = 1; attempt <= kMostAttempts; ++attempt) {
-    if (uid == uid_from(name, scope + attempt)) return false;
-  }
-  return uid != uid_from(was.empty() ? name : was, scope);
-}
-
-Uid uid_of(const Node& node) { return node.uid; }
-Uid uid_of(const Stream& stream) { return stream.media.uid; }
-
-/// An old export may give a thing the `id` that it had before it was removed and added again.
-template <class Thing>
-Result<> check_ids(const std::vector<Thing>& current, const std::vector<Thing>& file, const Positions& positions,
-                   Uid scope) {
-  for (std::size_t each = 0; each < file.size(); ++each) {
-    const Thing& thing = file[each];
-    const Uid uid = uid_of(thing);
-    if (positions[each] >= current.size() || uid == uid_of(current[positions[each]])) continue;
-    const auto had_it = [uid](const Thing& it) { return it.removed && uid_of(it) == uid; };
-    if (!is_written(uid, thing.name, thing.was, scope) || std::ranges::any_of(current, had_it)) continue;
-    return fail("the `id` of \"{}\" cannot change; write id = {:#010x}, or add it again under a new name", thing.name,
-                uid_of(current[positions[each]]));
-  }
-  return {};
-}
-
-/// An old file's `was` has been used once. If that name has gone to another thing since, the line may mean either.
-template <class Thing>
-Result<> check_renames(const std::vector<Thing>& current, const std::vector<Thing>& file, const Positions& positions) {
-  for (std::size_t each = 0; each < file.size(); ++each) {
-    const Thing& thing = file[each];
-    if (positions[each] >= current.size()) continue;
-    const Thing& taken = current[positions[each]];
-    if (taken.name != thing.was || taken.name == thing.name || uid_of(taken) == uid_of(thing)) continue;
-    const auto first = std::ranges::find(current, uid_of(thing), [](const Thing& it) { return uid_of(it); });
-    if (first == current.end() ||
-        std::ranges::count(positions, static_cast<std::uint32_t>(first - current.begin())) > 0)
-      continue;
-    if (first->name != thing.name && first->was != thing.name &&
-        std::ranges::count(first->earlier_names, thing.name) == 0)
-      continue;
-    const std::string to_go_back =
-        first->removed ? "leave its `was` out" : fmt::format("write was = \"{}\"", first->name);
-    return fail(
-        "\"{0}\" was made from an earlier \"{1}\", and this file would rename the present one; if you mean that, write "
-        "id = {2:#010x} for \"{0}\", or else {3}",
-        thing.name, thing.was, uid_of(taken), to_go_back);
-  }
-  return {};
-}
-
-/// A file from before two nodes passed a name between them reads like one that has lost its `was` lines.
-Result<> check_passed_names(const Show& current, const Show& file, const Positions& positions) {
-  const auto live_with = [&](Uid uid) {
-    return std::ranges::find_if(current.nodes, [&](const Node& it) { return !it.removed && it.uid == uid; });
-  };
-  for (std::size_t each = 0; each < file.nodes.size(); ++each) {
-    const Node& node = file.nodes[each];
-    if (!node.was.empty() || positions[each] >= current.nodes.size()) continue;
-    const Node& taken = current.nodes[positions[each]];
-    const auto first = live_with(node.uid);
-    if (taken.uid == node.uid || first == current.nodes.end()) continue;
-    // A file that has the other under a name of its own knows of the rename.
-    const auto kept = std::ranges::find(positions, static_cast<std::uint32_t>(first - current.nodes.begin()));
-    if (kept != positions.end()) {
-      const Uid its = file.nodes[static_cast<std::size_t>(kept - positions.begin())].uid;
-      if (its == first->uid || live_with(its) == current.nodes.end()) continue;
-    }
-    return fail(
-        "this file may be from before \"{0}\" was renamed \"{1}\"; if it means today's \"{0}\", write id = {2:#010x} "
-        "for that, or else first give that a name which is not in use",
-        node.name, first->name, taken.uid);
-  }
-  return {};
-}
-
-/// Other makers' receivers go by a stream's `group`, so the stream must have the one that the file says.
-Result<> check_groups(const Show& file, const Positions& positions, const Show& next) {
-  const auto group_of = [](const Stream& stream) { return stream.media.flows.red.group.address; };
-  for (std::size_t each = 0; each < file.streams.size(); ++each) {
-    const Stream& stream = file.streams[each];
-    const wire::Ipv4 given = group_of(next.streams[positions[each]]);
-    if (given == group_of(stream) || has_natural_group(stream)) continue;
-    const auto has_its_natural_group = [&](const Stream& other) {
-      return number_of(group_of(other)) == stream.media.uid % kGroups;
-    };
-    if (std::ranges::any_of(file.streams, has_its_natural_group)) continue;
-    return fail(
-        "\"{}\" would have the `group` {} and not {}, as a stream keeps its group and none is used twice; write that "
-        "one, or add a stream with a new name and a new group",
-        stream.name, wire::dotted(given), wire::dotted(group_of(stream)));
-  }
-  return {};
-}
-
-/// Refuses an edit of a key that no apply changes.
-Result<> check_lasting_keys(const Show& current, const Show& file, const Positions& nodes, const Positions& streams) {
-  if (file.start != current.start)
-    return fail("`start` cannot change in a show that has begun; put back the one that `corvane route export` gives");
-  if (file.groups != current.groups)
-    return fail("other `groups` would move every stream; put them back, or use `corvane show reset` between shows");
-  if (file.uid != current.uid && is_written(file.uid, file.name, file.was, 0))
-    return fail("the `id` of a show cannot change; write id = {:#010x}", current.uid);
-  // An empty store that started from such a file would found another show.
-  if (file.uid != current.uid) {
-    return fail("this file has lost the show's identity, which a new store would need; write id = {:#010x} at its top",
-                current.uid);
-  }
-  return check_ids(current.nodes, file.nodes, nodes, file.uid).and_then([&] {
-    return check_ids(current.streams, file.streams, streams, file.uid);
-  });
-}
-
 void keep_kind_of_run(const Show& current, Show& next) {
   next.latency_change = current.latency_change;
   if (current.transport && (!next.transport || next.transport->changes <= current.transport->changes))
@@ -498,27 +273,7 @@ Result<Show> begin_from(const Show& current, const Show& file, std::uint32_t bir
   return check_box_names(current, matched).map([&] { return std::move(next); });
 }
 
-template <class Thing>
-bool reuses_a_name(const std::vector<Thing>& current, const std::vector<Thing>& next) {
-  std::unordered_multimap<std::string_view, const Thing*> holders;
-  for (const Thing& thing : current) {
-    for (const std::string* name : {&thing.name, &thing.was}) holders.emplace(*name, &thing);
-    for (const std::string& name : thing.earlier_names) holders.emplace(name, &thing);
-  }
-  return std::ranges::any_of(next, [&](const Thing& thing) {
-    const auto [first, last] = holders.equal_range(thing.name);
-    const auto is_another = [&](const auto& it) { return id_of(*it.second) != id_of(thing); };
-    const auto has_it_already = [&](const auto& it) { return !is_another(it) && it.second->name == thing.name; };
-    return !thing.removed && std::any_of(first, last, is_another) && std::none_of(first, last, has_it_already);
-  });
-}
-
 }  // namespace
-
-bool can_become(const Node& old, const Node& next) {
-  return old.role == next.role && old.may_lead == next.may_lead && old.network == next.network;
-}
-bool can_become(const Stream& /*old*/, const Stream& /*next*/) { return true; }
 
 Result<Show> revise(const Show& current, const Show& file, std::uint32_t birth) {
   if (file.uid != current.uid && file.name != current.name && file.was != current.name) {
@@ -544,30 +299,14 @@ Result<Show> revise(const Show& current, const Show& file, std::uint32_t birth) 
   if (std::max(next.streams.size(), next.nodes.size()) > kGroups) {
     return fail("a show can have {} streams and as many nodes in all its life; start a new show", kGroups);
   }
-  const auto still_votes = [](const Node& node) { return node.voter && !node.removed; };
-  if (std::ranges::any_of(next.nodes, &Node::voter) && std::ranges::none_of(next.nodes, still_votes)) {
-    const Node& voter = *std::ranges::find_if(next.nodes, &Node::voter);
-    return fail(
-        "this file removes every voter, so the plant could never lock again; keep \"{0}\", or write "
-        "was = \"{0}\" on the node that takes its place",
-        voter.name);
-  }
   if (const Result<> enough = check_quorum(current, next); !enough) return tl::unexpected(enough.error());
   if (const Result<> apart = check_box_names(current, next); !apart) return tl::unexpected(apart.error());
   keep_card_inputs(current, next);
   move_routes(nodes, streams, next);
-  return check_lasting_keys(current, file, nodes, streams)
-      .and_then([&] { return check_renames(current.nodes, file.nodes, nodes); })
-      .and_then([&] { return check_renames(current.streams, file.streams, streams); })
-      .and_then([&] { return check_passed_names(current, file, nodes); })
-      .and_then([&] { return check_card_inputs(next); })
-      .and_then([&] { return check_feeds(next); })
-      .and_then([&] { return check_votes(current, file, nodes, next); })
-      .and_then([&] { return check_groups(file, streams, next); })
-      .map([&] {
-        choose_keepers(next);
-        return std::move(next);
-      });
+  return check_revision(current, file, nodes, streams, next).map([&] {
+    choose_keepers(next);
+    return std::move(next);
+  });
 }
 
 Result<Show> reset(const Show& current, const Show& file, std::uint32_t birth) {
@@ -582,10 +321,6 @@ Result<Show> reset(const Show& current, const Show& file, std::uint32_t birth) {
   for (Stream& stream : next->streams) stream.media.birth = birth;
   assign_identities(*next);
   return next;
-}
-
-bool reuses_a_name(const Show& current, const Show& next) {
-  return reuses_a_name(current.nodes, next.nodes) || reuses_a_name(current.streams, next.streams);
 }
 
 Show without_removed(const Show& show) {

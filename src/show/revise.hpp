@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/result.hpp"
-#include "show/show.hpp"
+#include "show/matching.hpp"
 
 namespace corvane::show {
 
@@ -13,15 +13,8 @@ namespace corvane::show {
 /// Only a controller can come back to the position that it was removed from.
 Result<Show> revise(const Show& current, const Show& file, std::uint32_t birth = 1);
 
-/// Whether an edit can make the one into the other.
-bool can_become(const Node& old, const Node& next);
-bool can_become(const Stream& old, const Stream& next);
-
 /// The same, but every stream and device is a new thing, and the file may change whatever lasts for a show's life.
 Result<Show> reset(const Show& current, const Show& file, std::uint32_t birth);
-
-/// Whether `next` gives a stream or a device a name that another has had.
-bool reuses_a_name(const Show& current, const Show& next);
 
 /// The show as a file would give it: with nothing removed in its lists, and so with other positions.
 Show without_removed(const Show& show);
