@@ -85,6 +85,7 @@ Each bug has a page in [bugs/](bugs/README.md). [detailed-rules/](detailed-rules
 | [restore-in-steps](restore-in-steps.md) | A restore is three ordinary requests that one call runs in turn: mute, apply, patch. It lifts only the mutes that it has tagged. |
 | [restore-steps-tested](restore-steps-tested.md) | An independent test of restores, of a new leader beside a rack that is off, and of what an apply replaces. A restore no longer patches a show that changed after its apply. |
 | [restored-levels](restored-levels.md) | Why a restore keeps an output at the quieter level while it changes its source. |
+| [control-classes](control-classes.md) | The three largest classes are split by job, with the same evidence. Replies carry codes, and a few stored texts are still read. |
 
 ## Other people's gear
 
