@@ -264,6 +264,30 @@ def test_a_feed_on_another_time_raises_an_alarm_that_names_its_clock_and_no_path
     assert "its sender's clock is off show time" in plant.ask("route", "list").stdout
 
 
+@at_paces("deadlines")
+def test_a_stream_that_claims_ptp_and_drifts_is_named_before_its_first_gap_and_then_refused(hall):
+    write_noise(hall.folder / "music.wav", width=2)
+    plant = Plant(hall)
+    plant.start()
+    # It leaves out one sample in each 480, and its timestamps go on unbroken.
+    slow = RELAY.replace('held = b""', 'held, count = b"", 0').replace("+ 4_000_000_007", "+ 4_000_000_007 - count // 10")
+    plant.guest.start(sys.executable, "-c", slow.replace("    if len(held) >=", "    count += 1\n    held = held[4 * (count % 10 == 0):]\n    if len(held) >="))
+    more = "a=ts-refclk:ptp=IEEE1588-2008:00-11-22-FF-FE-33-44-55:0\na=mediaclk:direct=4000000007\n"
+    sdp = as_file(sdp_by_hand("audio", "L16/48000/2", "239.69.0.1", more=more).replace("5004", "6000"), hall.folder / "relay.sdp")
+    plant.patch("relayed", "amp:3", "--sdp", sdp)
+
+    def alarms():
+        return {each["cause"]: each for each in json.loads(plant.ask("status", "--json").stdout).get("alarms", [])}
+
+    found = hall.pace.wait_for(lambda: "ppm slow" in (now := alarms()).get("feed-clock", {}).get("effect", "") and now, 15, alarms)
+    alarm = found["feed-clock"]
+    assert "The clock of relayed" in alarm["title"] and "corvane stream add" in alarm["advice"] and alarm["severity"] == "warning"
+    refused = plant.ask("route", "add", "again", "amp:5", "--sdp", sdp)
+    assert refused.returncode == 2 and "ppm slow; take it in with `corvane stream add" in refused.stderr, refused.stdout + refused.stderr
+    sounds = np.trim_zeros(plant.heard()[:, 2].any(axis=1))
+    assert len(sounds) > 96_000 and np.convolve(sounds, np.ones(8), "valid").all()
+
+
 @at_real_limits
 def test_ffmpeg_and_gstreamer_show_the_same_pixels_as_our_own_display(hall):
     plant = Plant(hall, f'name = "view", picture = "{WIDTH}x{HEIGHT}", rate = 25', displays=range(1, 2))
