@@ -38,7 +38,7 @@ export interface Stream {
 export type Described = Pick<Stream, "name" | "kind" | "channels">;
 export interface Feed {
   sent_to: string;
-  state: "unknown" | "absent" | "wrong-format" | "timing" | "wrong-rate" | "playing";
+  state: "unknown" | "absent" | "wrong-format" | "timing" | "wrong-rate" | "playing" | "other-sender" | "two-senders" | "repeated" | "other-address" | "port-in-use";
   fast_ppm?: number;
   buffer_ms?: number;
   whole_on?: Network[];

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "wire/address_text.hpp"
+
 namespace corvane::alarms {
 namespace {
 
@@ -13,9 +15,60 @@ bool plays_whole(const media::FeedStatus& status) {
   return status.state == FeedState::playing && (status.is_whole.red || status.is_whole.blue);
 }
 
-void describe_silence(const show::Stream& stream, const std::string& device, FeedState state, Alarm& alarm) {
+std::string bind_command(const show::Stream& stream, PerLeg<wire::Ipv4> sender) {
+  std::string command = "`corvane stream bind " + stream.name;
+  for (const Leg leg : kLegs) {
+    if (sender[leg] != wire::Ipv4{}) command += fmt::format(" --{} {}", name(leg), dotted(sender[leg]));
+  }
+  return command + "`";
+}
+
+bool has_bound_address(const media::FeedStatus& status) {
+  return std::ranges::any_of(
+      kLegs, [&](Leg leg) { return status.other[leg] != wire::Ipv4{} && status.other[leg] == status.senders[leg]; });
+}
+
+void describe_senders(const show::Stream& stream, const media::FeedStatus& status, Alarm& alarm) {
+  const std::string other = media::addresses_text(status.other, " and ");
+  if (status.state == FeedState::other_sender) {
+    alarm.title += " comes only from another sender, at " + other;
+    alarm.advice =
+        has_bound_address(status)
+            ? "That has sent beside the right one. Start the right one, or if this is it now, restart it."
+            : fmt::format("Check its own sender, at {}. If the other is the right one now, run {}.",
+                          media::addresses_text(status.senders, " and "), bind_command(stream, status.other));
+    return;
+  }
+  alarm.title += " has had two senders, and nothing says which is right";
+  if (!status.is_disputed) {
+    alarm.advice = fmt::format("Both send from {}. Stop the wrong one.", other);
+    return;
+  }
+  const bool hears_both = status.second_other != PerLeg<wire::Ipv4>{};
+  alarm.advice = fmt::format("Name the right one: {}{}.", bind_command(stream, status.other),
+                             hears_both ? " or " + bind_command(stream, status.second_other) : ", if it is that one");
+}
+
+void describe_silence(const show::Stream& stream, const std::string& device, const media::FeedStatus& status,
+                      Alarm& alarm) {
+  const FeedState state = status.state;
   alarm.effect = "That stream is not being sent.";
-  if (state == FeedState::absent) {
+  if (state == FeedState::other_sender || state == FeedState::two_senders) {
+    describe_senders(stream, status, alarm);
+  } else if (state == FeedState::repeated) {
+    alarm.title += " repeats its last packets";
+    alarm.advice =
+        "Its sender has begun again with the same numbers, and it plays within 6 s. If not, look for a loop.";
+  } else if (state == FeedState::other_address) {
+    alarm.title +=
+        fmt::format(" is sent to {}, which is no address of {}", stream.feed->source().destinations(), device);
+    alarm.advice =
+        "Give the device that address. Or send the feed to the device, and apply a show with the SDP of that.";
+  } else if (state == FeedState::port_in_use) {
+    alarm.title += fmt::format(" cannot come in, as another program on {} has its UDP port", device);
+    alarm.advice = fmt::format("End the program that listens on {}, or send the feed to another port.",
+                               stream.feed->source().destinations());
+  } else if (state == FeedState::absent) {
     alarm.title += " does not reach " + device;
     alarm.advice = fmt::format("Check that its sender is on, and sends to {}.", stream.feed->source().destinations());
   } else if (state == FeedState::wrong_format) {
@@ -46,7 +99,7 @@ bool describe_one_leg(const Scene& scene, const show::Stream& stream, Leg lackin
   return true;
 }
 
-Alarm second_sender_on(const Scene& scene, const show::Stream& stream) {
+Alarm second_sender_on(const Scene& scene, const show::Stream& stream, const media::FeedStatus& status) {
   Alarm alarm{.key = "feed rival " + stream.name,
               .cause = Cause::duplicate,
               .title = "A second sender is on the feed of " + stream.name,
@@ -54,9 +107,18 @@ Alarm second_sender_on(const Scene& scene, const show::Stream& stream) {
   for (const Trace& trace : scene.traces) {
     if (trace.stream == stream.media.id) add_victim(alarm, trace);
   }
-  alarm.severity = alarm.routes == 0 ? Severity::warning : Severity::unprotected;
-  alarm.effect = "Only one is played, and it may be the wrong one. A restart of either end can change which.";
-  alarm.advice = "Switch the other sender off, or name the right one in an `a=source-filter` line of the SDP.";
+  const std::string other = media::addresses_text(status.other, " and ");
+  if (has_bound_address(status)) {
+    alarm.severity = alarm.routes == 0 ? Severity::warning : Severity::unprotected;
+    alarm.effect =
+        "It is not played. But it has the right one's address, so after a restart it could be taken for that.";
+    alarm.advice = fmt::format("Stop the second program at {}, or send it elsewhere.", other);
+  } else {
+    alarm.severity = Severity::warning;
+    alarm.effect = "It is not played.";
+    alarm.advice = fmt::format("Switch off the sender at {}. If that is the right one, run {}.", other,
+                               bind_command(stream, status.other));
+  }
   return alarm;
 }
 
@@ -82,7 +144,7 @@ void mark_feeds(const show::Show& show, const Hearsay& hearsay, std::span<Trace>
 void find_resampled_feed_trouble(const Scene& scene, std::vector<Alarm>& alarms) {
   for (const show::Stream& stream : scene.show.streams) {
     const media::FeedStatus* status = status_of_feed(scene.show, scene.hearsay, stream.media.id);
-    if (status && !stream.removed && status->has_rival) alarms.push_back(second_sender_on(scene, stream));
+    if (status && !stream.removed && status->has_rival) alarms.push_back(second_sender_on(scene, stream, *status));
     if (!status || stream.removed || (plays_whole(*status) && status->is_whole.red == status->is_whole.blue)) continue;
     Alarm alarm{.key = "feed " + stream.name,
                 .cause = Cause::input,
@@ -96,7 +158,7 @@ void find_resampled_feed_trouble(const Scene& scene, std::vector<Alarm>& alarms)
     }
     alarm.severity = alarm.routes == 0 ? Severity::warning : is_heard ? Severity::failing : Severity::unprotected;
     if (status->state != FeedState::playing) {
-      describe_silence(stream, scene.show.nodes[stream.sender].name, status->state, alarm);
+      describe_silence(stream, scene.show.nodes[stream.sender].name, *status, alarm);
     } else if (!plays_whole(*status)) {
       alarm.title += " is late or losing packets on every network";
       alarm.effect = "What neither brings in time is a gap in that stream.";

@@ -47,6 +47,11 @@ Json view_of(const wire::Sdp& sdp, std::string_view sender, std::optional<Durati
 /// Its state is `unknown` while the device that takes it in is not heard.
 Json view_of(const media::ForeignFeed& feed, const media::FeedStatus* status) {
   Json view{{"sent_to", feed.source().destinations()}, {"state", status ? name(status->state) : "unknown"}};
+  for (const Leg leg : kLegs) {
+    const wire::Ipv4 sender = status && feed.senders[leg] == wire::Ipv4{} ? status->senders[leg] : feed.senders[leg];
+    if (sender != wire::Ipv4{}) view["sender"][std::string(name(leg))] = dotted(sender);
+  }
+  view["is_sender_in_show"] = feed.senders != PerLeg<wire::Ipv4>{} || feed.source().names_its_sender();
   if (!status || status->state != media::FeedState::playing) return view;
   view["fast_ppm"] = static_cast<double>(-status->drift / 10ns) / 100;
   view["buffer_ms"] = static_cast<double>(status->buffer / 1us) / 1000;

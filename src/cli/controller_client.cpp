@@ -357,10 +357,17 @@ Result<Exit> ControllerClient::change(const std::string& method, const std::stri
     std::fflush(stdout);
   }
   if (reply["outcome"] == "refused") return fail("refused: {}", error_in(*response));
-  if (!remote_.json) print_reply(*this, reply, Clock::now() - began);
+  if (!remote_.json && !is_following_up_) print_reply(*this, reply, Clock::now() - began);
   std::fflush(stdout);  // The exit code is the change's, whether or not this could be written.
   if (reply["outcome"] == "unprotected") return Exit::unprotected;
   return reply["outcome"] == "acknowledged" ? Exit::ok : Exit::failed;
+}
+
+Result<Exit> ControllerClient::follow_up(const std::string& method, const std::string& path, Json body) {
+  id_.clear();
+  remote_.json = false;
+  is_following_up_ = true;
+  return change(method, path, std::move(body));
 }
 
 Exit ControllerClient::unknown(const std::string& id, const std::string& why) const {

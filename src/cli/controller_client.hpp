@@ -62,6 +62,9 @@ class ControllerClient {
   Result<Exit> change(const std::string& method, const std::string& path, Json body,
                       const std::function<void(const Json&)>& explain = {}, const Renew& renew = {});
 
+  /// A second change that completes the command's own. It has an id of its own, and prints only what goes wrong.
+  Result<Exit> follow_up(const std::string& method, const std::string& path, Json body);
+
   /// A POST that is to take effect `at` a time as kTimeHelp describes it, unless that is empty.
   /// Under the --id of an earlier try, a relative time means what it meant then.
   Result<Exit> change_at(const std::string& at, const std::string& path, Json body);
@@ -105,6 +108,7 @@ class ControllerClient {
   std::string who_;
   std::vector<std::string> switched_off_;
   bool emergency_ = false;
+  bool is_following_up_ = false;
   bool is_unavailable_ = false;  ///< the last read found no controller that could answer
   std::vector<http::Client> controllers_;
   std::size_t last_to_answer_ = 0;                  ///< of `controllers_`; it is asked first

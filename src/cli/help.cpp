@@ -87,6 +87,7 @@ corvane stream sdp drums > drums.sdp
 corvane stream sdp drums --leg red
 corvane stream add dj --from box-keys --label 'DJ left' --label 'DJ right'
 corvane stream add truck --from box-keys --sdp truck.sdp
+corvane stream bind truck --red 10.1.0.99 --blue 10.2.0.99
 corvane stream remove dj --remove-routes
 corvane label drums:1 'Kick in'              a stream's channel
 corvane label wedge-1:1 'Åsa, centre'        a receiver's output

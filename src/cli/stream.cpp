@@ -3,6 +3,7 @@
 #include <fstream>
 #include <memory>
 #include <thread>
+#include <utility>
 
 #include "base/ids.hpp"
 #include "cli/label.hpp"
@@ -14,7 +15,12 @@ namespace corvane::cli {
 namespace {
 
 std::string feed_text(const Json& feed) {
-  const std::string what = "resampled from " + text(feed["sent_to"]);
+  std::string what = "resampled from " + text(feed["sent_to"]);
+  const char* before = ", sent by ";
+  for (const Leg leg : kLegs) {
+    const std::string sender = feed.value("sender", Json::object()).value(std::string(name(leg)), "");
+    if (!sender.empty()) what += std::exchange(before, " and ") + sender;
+  }
   if (feed["state"] != "playing") return fmt::format("{}: {}", what, text(feed["state"]));
   const double fast = feed["fast_ppm"].get<double>();
   const Json& legs = feed["whole_on"];
@@ -54,6 +60,10 @@ Action declare_list(CLI::App& options) {
   return [=] { return client->list("/api/v1/streams?find=" + http::percent_encoded(*sought), print_streams); };
 }
 
+std::string sender_path(const std::string& stream) {
+  return fmt::format("/api/v1/streams/{}/sender", http::percent_encoded(stream));
+}
+
 /// A patch that followed at once would begin with a gap, since a feed is timed before it is sent.
 void await_feed(ControllerClient& client, const std::string& stream) {
   constexpr int kLooks = 30;
@@ -66,7 +76,12 @@ void await_feed(ControllerClient& client, const std::string& stream) {
       if (each["name"] == stream && each.contains("feed")) feed = each["feed"];
     }
   }
-  if (!feed.is_null() && !client.wants_json()) fmt::print("{} is {}\n", stream, feed_text(feed));
+  if (feed.is_null()) return;
+  if (!client.wants_json()) fmt::print("{} is {}\n", stream, feed_text(feed));
+  // The device knows its sender now. A spare, or a box that has lost its disk, can learn it only from the show.
+  if (feed["state"] != "playing" || feed["is_sender_in_show"] != false || !feed.contains("sender")) return;
+  if (const Result<Exit> bound = client.follow_up("PUT", sender_path(stream), feed["sender"]); !bound)
+    fmt::print(stderr, "corvane: the show does not name its sender yet: {}\n", bound.error().message);
 }
 
 struct AddArguments {
@@ -115,6 +130,23 @@ Action declare_add(CLI::App& options) {
   options.add_option("--label", stream.labels, "Of its next channel")->allow_extra_args(false);
   arguments->client.declare_change_of_show(options);
   return [arguments] { return add_stream(*arguments); };
+}
+
+Action declare_bind(CLI::App& options) {
+  auto client = std::make_shared<ControllerClient>();
+  auto stream = std::make_shared<std::string>();
+  auto senders = std::make_shared<PerLeg<std::string>>();
+  options.add_option("NAME", *stream, "A stream that resamples a feed")->required();
+  options.add_option("--red", senders->red, "The address that the feed must come from on red")->type_name("ADDRESS");
+  options.add_option("--blue", senders->blue, "The same, on blue")->type_name("ADDRESS");
+  client->declare_change_of_show(options);
+  return [=] {
+    Json body = Json::object();
+    for (const Leg leg : kLegs) {
+      if (!(*senders)[leg].empty()) body[std::string(name(leg))] = (*senders)[leg];
+    }
+    return client->change("PUT", sender_path(*stream), body);
+  };
 }
 
 Action declare_remove(CLI::App& options) {
@@ -175,6 +207,7 @@ Action declare_stream(CLI::App& options) {
       options,
       {{"list", "Show the show's streams, and those announced by SAP", declare_list},
        {"add", "Add an audio stream to the running show: a guest's, or a feed from another clock", declare_add},
+       {"bind", "Say which sender a feed from another clock must come from", declare_bind},
        {"remove", "Take a stream out of the running show", declare_remove},
        {"sdp", "Print a stream's SDP, for other gear to play it", declare_sdp}});
 }

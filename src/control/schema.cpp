@@ -46,7 +46,8 @@ struct mapping::Schema<media::Gap> {
   }
 };
 CORVANE_FIELDS(InputReading, stream, peaks);
-CORVANE_FIELDS(media::FeedStatus, stream, state, drift, buffer, is_whole, has_rival);
+CORVANE_FIELDS(media::FeedStatus, stream, state, drift, buffer, is_whole, has_rival, senders, other, second_other,
+               is_disputed);
 CORVANE_FIELDS(LineCheck, tones, silent, clipping, short_of_a_card);
 CORVANE_FIELDS(media::Thumbnail, width, height, pixels);
 CORVANE_FIELDS(media::Reading, output, peaks, picture);

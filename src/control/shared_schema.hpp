@@ -20,7 +20,7 @@ CORVANE_FIELDS(media::Stream, id, format, flows, dialect, uid, sender, birth, ss
 CORVANE_FIELDS(media::Backup, stream, first_channel, is_selected);
 CORVANE_FIELDS(media::Route, stream, first_channel, channels, output, delay_samples, backup);
 CORVANE_FIELDS(media::Dialect, payload_type, bits, clock_offset, second_payload_type);
-CORVANE_FIELDS(media::ForeignFeed, sdp, buffer);
+CORVANE_FIELDS(media::ForeignFeed, sdp, buffer, senders);
 CORVANE_FIELDS(media::Playback, from, mode, position);
 CORVANE_FIELDS(media::Take, number, name, from, until);
 CORVANE_FIELDS(media::Transport, changes, playback, takes);

@@ -90,7 +90,7 @@ bool makes_sense(const media::ForeignFeed& feed) {
   return buffer >= media::kShortestFeedBuffer && buffer <= media::kLongestFeedBuffer && media::feed_source(feed.sdp);
 }
 
-bool makes_sense(media::FeedState state) { return state <= media::FeedState::playing; }
+bool makes_sense(media::FeedState state) { return state <= media::FeedState::port_in_use; }
 
 bool makes_sense(const media::Thumbnail& picture) {
   return picture.pixels.empty() || picture.pixels.size() == 3u * picture.width * picture.height;

@@ -27,6 +27,12 @@ class ArrivalFit {
     line_ = {};
   }
 
+  /// The lag has stepped to that of `point`, and the rate is as it was.
+  void step_to(Point point) {
+    count_ = 0;
+    add(point);
+  }
+
   bool is_empty() const { return count_ == 0; }
 
   /// These two move only as far as the points prove them wrong.

@@ -4,14 +4,15 @@
 #include <cmath>
 
 #include "base/assert.hpp"
+#include "media/foreign_feed.hpp"
 #include "media/packetiser.hpp"
 
 namespace corvane::media {
 
-FeedBuffer::FeedBuffer(std::uint16_t channels, std::size_t sample_bytes, Duration longest_buffer)
+FeedBuffer::FeedBuffer(std::uint16_t channels, std::size_t sample_bytes)
     : channels_(channels),
       sample_bytes_(sample_bytes),
-      tags_(std::bit_ceil(static_cast<std::size_t>(samples_in(kMostEarly + longest_buffer + kMostLate)))),
+      tags_(std::bit_ceil(static_cast<std::size_t>(samples_in(kMostEarly + kLongestFeedBuffer + kMostLate)))),
       samples_(tags_.size() * channels) {}
 
 void FeedBuffer::write(Place first, Bytes payload) {

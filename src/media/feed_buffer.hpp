@@ -49,7 +49,7 @@ class FeedBuffer {
     double step = 1;
   };
 
-  FeedBuffer(std::uint16_t channels, std::size_t sample_bytes, Duration longest_buffer);
+  FeedBuffer(std::uint16_t channels, std::size_t sample_bytes);
 
   std::size_t channels() const { return channels_; }
   std::size_t frame_bytes() const { return channels_ * sample_bytes_; }

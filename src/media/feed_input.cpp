@@ -10,19 +10,40 @@ constexpr std::uint16_t kMostMissed = 100;
 
 constexpr Duration kMisfitLasts = 500ms;
 
-/// A sender that restarts, or a spare that takes its place, is refused for less.
-constexpr Duration kRivalAfter = 2500ms;
+/// Beyond the buffer. A packet that is later still, and was overtaken, is taken for a replay.
+constexpr Duration kMostOvertaken = 100ms;
 
 }  // namespace
 
-FeedInput::FeedInput(const FeedSource& source, FeedBufferRange range)
-    : source_(source), range_(range), buffer_(source.channels(), source.stream.dialect->bits / 8, range.most) {}
+FeedInput::FeedInput(const FeedSource& source, const FeedSettings& settings)
+    : source_(source),
+      buffer_(source.channels(), source.stream.dialect->bits / 8),
+      binder_(source.stream, settings.range.most) {
+  follow(settings, {});
+}
+
+void FeedInput::follow(const FeedSettings& settings, ShowTime now) {
+  const FeedSettings before = std::exchange(settings_, settings);
+  tracker_.set_range(settings.range, now);
+  if (!settings.recalled || (settings.recalled == before.recalled && settings.senders == before.senders)) return;
+  PerLeg<wire::Ipv4> named = settings.senders;
+  for (const Leg leg : kLegs) {
+    if (named[leg] == wire::Ipv4{}) named[leg] = source_.stream.flows[leg].source;
+  }
+  if (binder_.follow(settings.recalled == before.recalled ? binder_.binding() : *settings.recalled, named)) end_run();
+}
+
+void FeedInput::end_run() {
+  tracker_.end_run();
+  for (Kept& kept : kept_) kept.source.set(0);
+}
 
 std::optional<FeedInput::Packet> FeedInput::open(Leg leg, const wire::Datagram& datagram) const {
   const Flow& flow = source_.stream.flows[leg];
   const wire::Endpoint to = datagram.destination;
+  // An SDP need not list a device's two addresses in the order of its networks.
   const bool is_addressed =
-      to.port == flow.group.port && (source_.is_unicast(leg) ? !to.address.is_multicast() : to == flow.group);
+      to == flow.group || (!to.address.is_multicast() && to == source_.stream.flows[other(leg)].group);
   if (!is_addressed || (flow.source != wire::Ipv4{} && flow.source != datagram.source.address)) return std::nullopt;
   const std::optional<wire::RtpPacket> rtp = wire::parse_rtp(datagram.payload);
   if (!rtp) return std::nullopt;
@@ -41,38 +62,53 @@ std::optional<FeedInput::Packet> FeedInput::open(Leg leg, const wire::Datagram& 
 bool FeedInput::take(Leg leg, const wire::Datagram& datagram, LocalTime arrived, const MediaClock& clock) {
   const std::optional<Packet> packet = open(leg, datagram);
   if (!packet) return false;
-  if (!clock.is_set()) return true;
-  if (tracker_.is_replayed(packet->timestamp, clock.show_time_of(arrived))) return false;
-  const std::uint64_t key = std::uint64_t{packet->timestamp} << 32 | packet->payload.size();
-  const bool is_of_sender =
-      packet->frames > 0 &&
-      sources_.takes({leg, packet->source, key, packet->payload, arrived, 0, packet->sequence}, arrivals_);
-  if (packet->frames == 0) misfit_heard_ = clock.now();
-  if (!is_of_sender) {
-    if (packet->frames > 0) note_rival(clock.now());
-    if (kept_[port_of(leg)].source.get() == key_of(packet->source) && packet->frames > 0)
-      kept_[port_of(leg)].source.set(0);
+  if (!clock.is_set() || !settings_.recalled) return true;
+  const FeedReplays::Packet numbers{packet->source.ssrc, packet->sequence, packet->timestamp, packet->frames,
+                                    clock.show_time_of(arrived)};
+  if (replays_.is_replayed(numbers, tracker_.longest_wait() + kMostOvertaken)) {
+    replay_heard_ = clock.now();
     return false;
   }
-  const bool is_right = bears_out_format(leg, *packet);
-  if (!is_right) misfit_heard_ = clock.now();
-  if (is_right) arrivals_[leg] = arrived;
-  const std::uint32_t run = tracker_.run();
-  const bool is_kept = is_right && tracker_.hear(leg, packet->timestamp, packet->frames, clock.show_time_of(arrived));
-  if (tracker_.run() != run) kept_[port_of(other(leg))].source.set(0);
-  Kept& kept = kept_[port_of(leg)];
-  if (is_kept) {
-    kept.place.set({tracker_.run(), packet->timestamp});
-    kept.frames.set(packet->frames);
-    buffer_.write(kept.place.get(), packet->payload);
+  if (packet->frames == 0) {
+    misfit_heard_ = clock.now();
+    return false;
   }
-  kept.source.set(is_kept ? key_of(packet->source) : 0);
+  const std::uint64_t key = std::uint64_t{packet->timestamp} << 32 | packet->payload.size();
+  const FeedBinder::Verdict verdict =
+      binder_.judge({leg, packet->source, key, packet->payload, arrived, 0, packet->sequence}, arrivals_);
+  Kept& kept = kept_[port_of(leg)];
+  if (verdict == FeedBinder::Verdict::refused) {
+    if (kept.source.get() == key_of(packet->source)) kept.source.set(0);
+    return false;
+  }
+  if (verdict == FeedBinder::Verdict::taken_from_new_sender) end_run();
+  if (bears_out_format(leg, *packet)) {
+    arrivals_[leg] = arrived;
+    keep(leg, *packet, numbers);
+  } else {
+    misfit_heard_ = clock.now();
+    kept.source.set(0);
+  }
   return true;
 }
 
-void FeedInput::note_rival(ShowTime now) {
-  if (!rival_heard_ || now - *rival_heard_ >= kMisfitLasts) rival_since_ = now;
-  rival_heard_ = now;
+void FeedInput::keep(Leg leg, const Packet& packet, const FeedReplays::Packet& numbers) {
+  const bool may_lead = binder_.may_lead(leg);
+  if (may_lead && replays_.has_gone_back(leg, numbers)) end_run();
+  const std::uint32_t run = tracker_.run();
+  const bool is_kept = tracker_.hear(leg, packet.timestamp, packet.frames, numbers.arrived, may_lead);
+  if (tracker_.run() != run) {
+    kept_[port_of(other(leg))].source.set(0);
+    replays_.begin_run();
+  }
+  Kept& kept = kept_[port_of(leg)];
+  if (is_kept) {
+    replays_.note_kept(leg, numbers);
+    kept.place.set({tracker_.run(), packet.timestamp});
+    kept.frames.set(packet.frames);
+    buffer_.write(kept.place.get(), packet.payload);
+  }
+  kept.source.set(is_kept ? key_of(packet.source) : 0);
 }
 
 /// A packet must last until the next one's timestamp. Other channels or bits than the SDP's would be loud noise.
@@ -97,17 +133,21 @@ void FeedInput::take_as_standby(Leg leg, const wire::Datagram& datagram) {
   if (ahead <= samples_in(FeedBuffer::kMostEarly)) buffer_.write(last + ahead, packet->payload);
 }
 
-void FeedInput::advance(ShowTime now) {
-  if (!tracker_.advance(now)) return;
+void FeedInput::advance(const MediaClock& clock) {
+  const ShowTime now = clock.now();
+  if (!tracker_.has_window_ended(now)) return;
+  if (next_settings_.update()) follow(next_settings_.get(), now);
+  tracker_.advance(now, binder_.may_play(clock.local_now()));
   FeedStatus status = tracker_.status(now);
-  if (status.state == FeedState::absent && misfit_heard_ && now - *misfit_heard_ < kMisfitLasts)
-    status.state = FeedState::wrong_format;
-  status.has_rival = rival_heard_ && now - *rival_heard_ < kMisfitLasts && *rival_heard_ - rival_since_ >= kRivalAfter;
-  status_.publish(status);
+  if (status.state == FeedState::absent && misfit_heard_ > now - kMisfitLasts) status.state = FeedState::wrong_format;
+  const auto is_kept = [&](Leg leg) { return kept_[port_of(leg)].source.get() != 0; };
+  binder_.review(status, {is_kept(Leg::red), is_kept(Leg::blue)}, clock.local_now());
+  if (status.state == FeedState::absent && replay_heard_ > now - kMisfitLasts) status.state = FeedState::repeated;
+  report_.publish({status, settings_, binder_.binding()});
 }
 
-FeedInput::Content FeedInput::content_of(const Cadence& cadence, PacketNumber packet, ShowTime now,
-                                         Duration patience) const {
+FeedInput::Content FeedInput::content_of(const Cadence& cadence, PacketNumber packet, ShowTime now, Duration patience) {
+  tracker_.set_room(patience);
   const SampleTime stamp = cadence.stamp(packet);
   const auto samples = static_cast<std::size_t>(cadence.stamp(packet + 1) - stamp);
   const std::optional<FeedBuffer::Window> window = first_reader_.window_for(stamp, samples);

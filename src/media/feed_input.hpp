@@ -3,12 +3,23 @@
 
 #include "base/published.hpp"
 #include "media/cadence.hpp"
+#include "media/feed_binding.hpp"
+#include "media/feed_replays.hpp"
 #include "media/feed_tracker.hpp"
 #include "media/media_clock.hpp"
-#include "media/source_filter.hpp"
 #include "wire/datagram.hpp"
 
 namespace corvane::media {
+
+/// What may change while a feed plays.
+struct FeedSettings {
+  FeedBufferRange range;
+  PerLeg<wire::Ipv4> senders{};  ///< that the show names
+  /// From the device's disk. Nothing is taken until there is one, and it counts only when it changes.
+  std::optional<FeedBinding> recalled = FeedBinding{};
+
+  bool operator==(const FeedSettings&) const = default;
+};
 
 /// All but the constructor is safe in real time. docs/design/media.md has the rules.
 class FeedInput {
@@ -16,11 +27,10 @@ class FeedInput {
   enum class Lane : std::uint8_t { first, standby };
   enum class Content : std::uint8_t { ready, awaited, lost };
 
-  FeedInput(const FeedSource& source, FeedBufferRange range);
+  FeedInput(const FeedSource& source, const FeedSettings& settings);
 
-  /// These two never change.
+  /// It never changes.
   const FeedSource& source() const { return source_; }
-  FeedBufferRange range() const { return range_; }
 
   /// Fills in the packet with that stamp. False unless all that it is made from has come.
   bool read(Lane lane, SampleTime stamp, MutableBytes content) {
@@ -33,19 +43,29 @@ class FeedInput {
   bool take(Leg leg, const wire::Datagram& datagram, LocalTime arrived, const MediaClock& clock);
 
   /// In every turn, before any packet is made.
-  void advance(ShowTime now);
+  void advance(const MediaClock& clock);
+
+  Duration least_buffer() const { return settings_.range.least; }
 
   /// Of a packet that is due. A copy from the slower leg is waited for until `patience` after that.
-  Content content_of(const Cadence& cadence, PacketNumber packet, ShowTime now, Duration patience) const;
+  Content content_of(const Cadence& cadence, PacketNumber packet, ShowTime now, Duration patience);
 
   /// For the standby. It keeps only what goes on from the packets that the first lane has kept.
   void take_as_standby(Leg leg, const wire::Datagram& datagram);
 
   /// For control.
-  FeedStatus status() {
-    status_.update();
-    return status_.get();
+  void configure(const FeedSettings& settings) { next_settings_.publish(settings); }
+
+  struct Report {
+    FeedStatus status;
+    FeedSettings settings;  ///< under which it was made
+    FeedBinding binding;
+  };
+  const Report& report() {
+    report_.update();
+    return report_.get();
   }
+  FeedStatus status() { return report().status; }
 
  private:
   struct Packet {
@@ -64,29 +84,32 @@ class FeedInput {
   };
 
   std::optional<Packet> open(Leg leg, const wire::Datagram& datagram) const;
-  void note_rival(ShowTime now);
+  void follow(const FeedSettings& settings, ShowTime now);
+  void keep(Leg leg, const Packet& packet, const FeedReplays::Packet& numbers);
+  void end_run();
   bool bears_out_format(Leg leg, const Packet& packet);
   static std::uint64_t key_of(SourceFilter::Source source) {
     return std::uint64_t{source.address.bits} << 32 | source.ssrc;
   }
 
   const FeedSource source_;
-  const FeedBufferRange range_;
   FeedBuffer buffer_;
   FeedReader first_reader_{buffer_};
   FeedReader standby_reader_{buffer_};
   std::array<Kept, 2> kept_;  ///< by port
-  Published<FeedStatus> status_;
+  Published<FeedSettings> next_settings_;
+  Published<Report> report_;
 
   // The first lane's own.
-  FeedTracker tracker_{buffer_, range_};
-  SourceFilter sources_{source_.stream, range_.most};
+  FeedSettings settings_{.range = {}, .recalled = std::nullopt};
+  FeedTracker tracker_{buffer_};
+  FeedBinder binder_;
+  FeedReplays replays_;
   SourceFilter::Arrivals arrivals_;
   PerLeg<std::optional<Packet>> last_;  ///< their payloads are gone
   PerLeg<bool> has_right_format_{};
   std::optional<ShowTime> misfit_heard_;
-  std::optional<ShowTime> rival_heard_;
-  ShowTime rival_since_;  ///< with no pause as long as a misfit lasts
+  std::optional<ShowTime> replay_heard_;
 };
 
 }  // namespace corvane::media

@@ -62,9 +62,11 @@ class FeedServo {
   void follow_lag(double error, double span) {
     const double size = error * error / (kLargeLagError * kLargeLagError);
     const double wanted = std::clamp(kLagGain * error * (1 + size / 3), -kFastestSlew, kFastestSlew);
-    const double to_stop = slew_ * slew_ / std::max(std::abs(error), kLargeLagError);
+    const double braking = 3 * std::abs(slew_) / std::max(std::abs(error), kLargeLagError);  // or a glide overshoots
+    const double to_stop = braking * std::abs(slew_);
+    const double gain = std::max(4 * kLagGain * (1 + size), braking);
     const double most = std::max(kCalmSlewing * std::max(size * size, 1.0), to_stop) * span;
-    slew_ += std::clamp((wanted - slew_) * std::min(4 * kLagGain * (1 + size) * span, 0.25), -most, most);
+    slew_ += std::clamp((wanted - slew_) * std::min(gain * span, 0.25), -most, most);
   }
 
   double lag_ = 0;

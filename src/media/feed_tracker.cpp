@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "base/wrap.hpp"
 
@@ -20,10 +21,7 @@ constexpr std::int64_t kSegmentsAhead = 2;
 constexpr Duration kSilence = 100ms;
 constexpr Duration kAbsence = 500ms;
 
-/// A sender that really goes back by less is silent until it has passed its former timestamp.
-constexpr Duration kOldestReplay = 6s;
-
-/// A feed that comes this much earlier than it is read, for so many windows, begins again.
+/// A feed that comes this much earlier than usual, for so many windows, jumps to its new delay.
 constexpr double kMostEarlySeconds = 0.05;
 constexpr int kWindowsEarly = 4;
 
@@ -31,6 +29,10 @@ constexpr int kWindowsEarly = 4;
 constexpr double kStalled = 3e-3;
 constexpr double kCatchingUp = 5e-3;
 constexpr int kWindowsLate = 10;
+constexpr int kWindowsTooLate = 3;  // if it is too late to play
+
+/// A jump back leaves a gap of its own length, so that nothing plays twice. To time a new run is quicker than this.
+constexpr double kLongestJumpBack = 0.5;
 
 /// Legs that are further apart for so many windows have paths of different lengths.
 constexpr double kSamePath = 200e-6;
@@ -42,21 +44,15 @@ constexpr double kMostMissed = 0.01 * kRate;
 
 }  // namespace
 
-FeedTracker::End FeedTracker::end_of_run() const {
-  return {static_cast<std::uint32_t>(first_timestamp_ + std::max(legs_.red.end, legs_.blue.end)), last_kept_};
+void FeedTracker::set_range(FeedBufferRange range, ShowTime now) {
+  if (std::exchange(range_, range) == range || !buffered_) return;
+  const PerLeg<bool> is_whole = status(now).is_whole;
+  const Duration before = *std::exchange(buffered_, choose_buffer());
+  if (*buffered_ > before && !is_whole.red && !is_whole.blue) jump();
 }
 
-bool FeedTracker::is_replayed(std::uint32_t timestamp, ShowTime arrived) const {
-  const auto goes_back = [&](End end, Duration least) {
-    if (arrived - end.at > kOldestReplay) return false;
-    const std::int64_t back = wrapped_distance(timestamp, end.timestamp);
-    const std::int64_t age = back + samples_in(arrived - end.at);
-    return back > 0 && age > samples_in(least) && age < samples_in(kOldestReplay);
-  };
-  return goes_back(end_of_run(), buffered_.value_or(range_.most) + kSilence) || goes_back(former_end_, 0ns);
-}
-
-bool FeedTracker::hear(Leg leg, std::uint32_t timestamp, std::size_t frames, ShowTime arrived) {
+bool FeedTracker::hear(Leg leg, std::uint32_t timestamp, std::size_t frames, ShowTime arrived, bool may_lead) {
+  if (is_run_over_ && !may_lead) return false;
   if (is_run_over_) begin_run(timestamp, arrived);
   const double time = seconds(arrived - time_of(origin_));
   const auto expected = static_cast<std::int64_t>((time - usual_lag_) * kRate);
@@ -65,7 +61,7 @@ bool FeedTracker::hear(Leg leg, std::uint32_t timestamp, std::size_t frames, Sho
   const double lag = time - static_cast<double>(end) / kRate;
   const double late = lag - usual_lag_;
   if (late < -seconds(FeedBuffer::kMostEarly) || late > seconds(FeedBuffer::kMostLate)) {
-    is_run_over_ = arrived - last_kept_ > kSilence;
+    is_run_over_ = may_lead && arrived - last_kept_ > kSilence;
     return false;
   }
   last_kept_ = std::max(last_kept_, arrived);
@@ -76,7 +72,7 @@ bool FeedTracker::hear(Leg leg, std::uint32_t timestamp, std::size_t frames, Sho
   // A packet that was overtaken makes good the hole that it left.
   const bool has_resumed = !own.heard || arrived - *own.heard > kAbsence;
   const std::int64_t hole = has_resumed ? 0 : std::max(first - own.end, first - end);
-  const bool is_late = buffered_ && late > seconds(*buffered_);
+  const bool is_late = buffered_ && lag > read_lag_;
   own.missed_lately = std::max(own.missed_lately + static_cast<double>(hole + (is_late ? end - first : 0)), 0.0);
   own.end = has_resumed ? end : std::max(own.end, end);
   own.heard = arrived;
@@ -84,7 +80,6 @@ bool FeedTracker::hear(Leg leg, std::uint32_t timestamp, std::size_t frames, Sho
 }
 
 void FeedTracker::begin_run(std::uint32_t timestamp, ShowTime arrived) {
-  former_end_ = end_of_run();
   run_ = std::max(run_ + 1, 1U);
   is_run_over_ = false;
   first_timestamp_ = timestamp;
@@ -97,26 +92,28 @@ void FeedTracker::begin_run(std::uint32_t timestamp, ShowTime arrived) {
   buffered_.reset();
 }
 
-bool FeedTracker::advance(ShowTime now) {
-  const std::int64_t window = sample_at(now).n / FeedBuffer::kSegmentSamples;
-  if (window <= window_) return false;
-  window_ = window;
+void FeedTracker::advance(ShowTime now, bool may_play) {
+  window_ = sample_at(now).n / FeedBuffer::kSegmentSamples;
   if (legs_.red.quickest || legs_.blue.quickest) end_window();
   if (is_run_over_) buffered_.reset();
-  if (!is_run_over_ && !buffered_ && fit_.is_rate_within(kMostRateError)) start_playing(now);
-  if (buffered_) plan_until(window + 1 + kSegmentsAhead, now);
-  return true;
+  if (!is_run_over_ && !buffered_ && may_play && fit_.is_rate_within(kMostRateError)) start_playing(now);
+  if (buffered_) plan_until(window_ + 1 + kSegmentsAhead, now);
 }
 
 void FeedTracker::end_window() {
-  const auto lag_on = [&](Leg leg) { return legs_[leg].quickest ? legs_[leg].quickest->lag : slowest_; };
-  const double quickest = std::min(lag_on(Leg::red), lag_on(Leg::blue));
+  const bool is_red =
+      !legs_.blue.quickest || (legs_.red.quickest && legs_.red.quickest->lag <= legs_.blue.quickest->lag);
+  const Leg quickest = is_red ? Leg::red : Leg::blue;
   std::shift_right(spreads_.begin(), spreads_.end(), 1);
-  spreads_.front() = slowest_ - quickest;
+  spreads_.front() = slowest_ - legs_[quickest].quickest->lag;
 
-  if (!buffered_ || shows_its_clock(quickest - usual_lag_)) fit_.add(point_of_window());
-  if (!buffered_) usual_lag_ = quickest;
-  is_run_over_ |= buffered_ && fit_.is_rate_beyond(kMostRateError);
+  if (buffered_) {
+    follow_clock(quickest);
+    is_run_over_ |= fit_.is_rate_beyond(kMostRateError);
+  } else {
+    fit_.add(point_of_window());
+    usual_lag_ = legs_[quickest].quickest->lag;
+  }
 
   slowest_ = usual_lag_ - seconds(FeedBuffer::kMostEarly);
   for (const Leg leg : kLegs) {
@@ -125,14 +122,30 @@ void FeedTracker::end_window() {
   }
 }
 
-/// Of a window whose quickest packet was so `late`. It ends a run that stays too far from where it is read.
-bool FeedTracker::shows_its_clock(double late) {
+/// A window that is far from the estimate says nothing of the clock. Several in a row are a step of the lag.
+void FeedTracker::follow_clock(Leg quickest) {
+  const double lag = legs_[quickest].quickest->lag;
+  double late = lag - usual_lag_;
   windows_early_ = late < -kMostEarlySeconds ? windows_early_ + 1 : 0;
+  // A leg whose longer path fits in the buffer is not late.
+  if (late <= seconds(*buffered_)) late -= std::max(legs_[quickest].extra_lag, 0.0);
   windows_late_ = late <= kStalled || late < latest_ - kCatchingUp ? 0 : windows_late_ + 1;
   latest_ = windows_late_ == 0 ? late : std::max(latest_, late);
-  const bool stays_late = windows_late_ >= kWindowsLate;
-  is_run_over_ |= windows_early_ >= kWindowsEarly || (stays_late && late > seconds(*buffered_));
-  return windows_early_ == 0 && (late <= kStalled || stays_late);
+  const bool is_too_late = lag > read_lag_ + room_;
+  if (windows_early_ >= kWindowsEarly || windows_late_ >= (is_too_late ? kWindowsTooLate : kWindowsLate)) {
+    follow_step(quickest, windows_early_ > 0 || is_too_late);
+  } else if (windows_early_ == 0 && late <= kStalled) {
+    fit_.add(point_of_window());
+  }
+}
+
+/// Unless it must jump, the servo glides to the new lag, and until then the show's latency holds what is late.
+void FeedTracker::follow_step(Leg quickest, bool must_jump) {
+  legs_[other(quickest)].extra_lag -= std::exchange(legs_[quickest].extra_lag, 0);
+  fit_.step_to(*legs_[quickest].quickest);
+  windows_early_ = windows_late_ = 0;
+  latest_ = 0;
+  if (must_jump) jump();
 }
 
 /// The delay must not change when a leg goes, comes or takes another path. So the leg that is nearer to the estimate
@@ -161,16 +174,32 @@ ArrivalFit::Point FeedTracker::point_of_window() {
   return point_on(taken);
 }
 
-void FeedTracker::start_playing(ShowTime now) {
+Duration FeedTracker::choose_buffer() const {
   std::array spreads = spreads_;
   std::ranges::sort(spreads);
   const Duration needed = from_seconds(1.5 * spreads[spreads.size() / 2]) + kShortestFeedBuffer;
   Duration buffered = range_.least;
   while (buffered < needed && 2 * buffered <= range_.most) buffered *= 2;
-  buffered_ = buffered;
+  return buffered;
+}
+
+/// At the start of the next segment to be planned.
+double FeedTracker::wanted_lag() const { return fit_.lag_at(time_of_segment(next_segment_)) + seconds(*buffered_); }
+
+void FeedTracker::start_playing(ShowTime now) {
+  buffered_ = choose_buffer();
   next_segment_ = std::max(next_segment_, window_);
   plays_from_ = sample_at(now);
-  servo_ = {fit_.lag_at(time_of_segment(next_segment_)), fit_.rate()};
+  servo_ = {wanted_lag(), fit_.rate()};
+}
+
+/// At least a packet is left out, so that the break is reported as a gap.
+void FeedTracker::jump() {
+  const double back = std::max(wanted_lag() - servo_.lag(), 0.0);
+  is_run_over_ |= back > kLongestJumpBack;
+  const SampleTime from = std::max(plays_from_, SampleTime{next_segment_ * FeedBuffer::kSegmentSamples});
+  plays_from_ = {from.n + samples_in(from_seconds(back) + 1ms)};
+  servo_ = {wanted_lag(), fit_.rate()};
 }
 
 double FeedTracker::time_of_segment(std::int64_t number) const {
@@ -185,16 +214,17 @@ void FeedTracker::plan_until(std::int64_t end, ShowTime now) {
   }
   for (; next_segment_ < end; ++next_segment_) {
     const double rate = std::clamp(fit_.rate(), -kMostRateError, kMostRateError);
-    const FeedServo::Course course = servo_.steer(fit_.lag_at(time_of_segment(next_segment_)), rate, kSegmentSeconds);
-    const double behind = (course.lag + seconds(*buffered_)) * kRate;
+    const FeedServo::Course course = servo_.steer(wanted_lag(), rate, kSegmentSeconds);
+    const double behind = course.lag * kRate;
     const double whole = std::ceil(behind);
     const std::int64_t since_origin = next_segment_ * FeedBuffer::kSegmentSamples - origin_.n;
     const FeedBuffer::Place start =
         FeedBuffer::Place{run_, first_timestamp_} + (since_origin - static_cast<std::int64_t>(whole));
     buffer_.plan(next_segment_, {start, whole - behind, 1 - course.rate, -course.acceleration / (2 * kRate)},
                  plays_from_);
-    usual_lag_ = course.lag - course.rate * kSegmentsAhead * kSegmentSeconds;
+    read_lag_ = course.lag - course.rate * kSegmentsAhead * kSegmentSeconds;
   }
+  usual_lag_ = fit_.lag_at(time_of_segment(window_));
 }
 
 bool FeedTracker::is_lost(FeedBuffer::Place missing, ShowTime now, bool is_overdue) const {

@@ -22,16 +22,28 @@ struct FeedBufferRange {
 /// For the first lane. Times are in the count of the device's sample clock. Safe in real time.
 class FeedTracker {
  public:
-  FeedTracker(FeedBuffer& buffer, FeedBufferRange range) : buffer_(buffer), range_(range) {}
+  explicit FeedTracker(FeedBuffer& buffer) : buffer_(buffer) {}
 
-  /// Whether a packet goes back over sound that has been sent, in this run or the one before. It must not begin a run.
-  bool is_replayed(std::uint32_t timestamp, ShowTime arrived) const;
+  /// A feed that is playing moves to its new buffer with no gap, unless it is losing sound as it is.
+  void set_range(FeedBufferRange range, ShowTime now);
 
-  /// Notes a packet. False if it is too far from the others to be kept. It may begin a new run.
-  bool hear(Leg leg, std::uint32_t timestamp, std::size_t frames, ShowTime arrived);
+  /// A packet that is sent on this much after its time still plays.
+  void set_room(Duration room) { room_ = seconds(room); }
 
-  /// Must come before any packet is made at `now`. True if it has ended a window, so that there is a new status().
-  bool advance(ShowTime now);
+  /// Notes a packet. False if it is too far from the others to be kept. If it `may_lead`, it may begin a new run.
+  bool hear(Leg leg, std::uint32_t timestamp, std::size_t frames, ShowTime arrived, bool may_lead);
+
+  /// The next packet begins a new one, which is timed afresh.
+  void end_run() { is_run_over_ = true; }
+
+  /// Whether advance() is due. It must come before any packet is made at `now`.
+  bool has_window_ended(ShowTime now) const { return sample_at(now).n / FeedBuffer::kSegmentSamples > window_; }
+
+  /// A run that has been timed waits until it `may_play`.
+  void advance(ShowTime now, bool may_play);
+
+  /// No packet that is later can be of use.
+  Duration longest_wait() const { return buffered_.value_or(range_.most); }
 
   /// Zero until the first packet.
   std::uint32_t run() const { return run_; }
@@ -53,18 +65,15 @@ class FeedTracker {
     double missed_lately = 0;  ///< samples that it lost or brought late. They fade
   };
 
-  /// How far a run had got.
-  struct End {
-    std::uint32_t timestamp = 0;
-    ShowTime at;
-  };
-
-  End end_of_run() const;
   void begin_run(std::uint32_t timestamp, ShowTime arrived);
   void end_window();
-  bool shows_its_clock(double late);
+  void follow_clock(Leg quickest);
+  void follow_step(Leg quickest, bool must_jump);
   ArrivalFit::Point point_of_window();
+  Duration choose_buffer() const;
+  double wanted_lag() const;
   void start_playing(ShowTime now);
+  void jump();
   void plan_until(std::int64_t end, ShowTime now);
   double time_of_segment(std::int64_t number) const;
 
@@ -75,8 +84,9 @@ class FeedTracker {
   SampleTime origin_;  ///< when the first packet came
   ShowTime last_kept_;
   bool is_run_over_ = true;
-  End former_end_;
-  double usual_lag_ = 0;  ///< at which it is read or, until it plays, that of the last window
+  double room_ = 0;
+  double usual_lag_ = 0;  ///< as estimated or, until it plays, that of the last window
+  double read_lag_ = 0;   ///< at which it is read: its buffer more, once the servo has got there
   PerLeg<LegState> legs_;
 
   std::int64_t window_ = 0;  ///< they are numbered as the segments are

@@ -40,6 +40,15 @@ std::string FeedSource::destinations() const {
   return text;
 }
 
+std::string addresses_text(PerLeg<wire::Ipv4> addresses, std::string_view between) {
+  std::string text;
+  for (const Leg leg : kLegs) {
+    if (addresses[leg] != wire::Ipv4{})
+      text += fmt::format("{}{}", text.empty() ? "" : between, dotted(addresses[leg]));
+  }
+  return text;
+}
+
 FeedSource ForeignFeed::source() const { return feed_source(sdp).value(); }
 
 Result<std::string> feed_sdp(std::string_view text) {

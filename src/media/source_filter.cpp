@@ -78,7 +78,7 @@ bool SourceFilter::consider(const Packet& packet, const Arrivals& playable) {
   for (const Leg each : kLegs) {
     if (chosen_[each]) heard = std::max(heard, std::optional(last_heard(each, playable)));
   }
-  if (!heard || may_take_over(now, *heard)) {
+  if ((!heard || may_take_over(now, *heard)) && packet.may_take_over) {
     chosen_ = {};
     banned_ = {};
     last_stranger_.reset();

@@ -39,6 +39,7 @@ class SourceFilter {
     std::uint16_t port = 0;                   ///< that it came from, if its sender is one of ours
     std::optional<std::uint16_t> sequence{};  ///< if it is not
     std::optional<std::uint32_t> digest{};    ///< of `content`, if every packet of the stream has one already
+    bool may_take_over = true;                ///< else its source is taken only as a copy of the other leg's
   };
 
   /// When each leg last brought a packet that could be played.

@@ -122,6 +122,21 @@ void KernelLeg::set_unicast_ports(const std::vector<std::uint16_t>& ports) {
   are_lanes_stale_ = true;
 }
 
+bool KernelLeg::is_port_in_use(std::uint16_t port) const {
+  const auto found = sockets_.find({port, address()});
+  return index_ != 0 && found != sockets_.end() && !found->second;
+}
+
+void KernelLeg::retry_unicast_ports() {
+  for (const std::uint16_t port : unicast_ports_) {
+    if (!is_port_in_use(port)) continue;
+    // Its failure has been logged once.
+    Result<UdpSocket> socket = UdpSocket::open(index_, {address(), port});
+    if (socket) sockets_[{port, address()}] = std::make_shared<UdpSocket>(std::move(*socket));
+    are_lanes_stale_ |= socket.has_value();
+  }
+}
+
 bool KernelLeg::is_for_a_lane(SocketName name) const {
   return name.second != wire::Ipv4{} && std::ranges::count(unicast_ports_, name.first) > 0;
 }
@@ -129,7 +144,9 @@ bool KernelLeg::is_for_a_lane(SocketName name) const {
 void KernelLeg::tick() {
   joins_.tick();
   has_answered_ = false;
-  if (++ticks_ % (1s / kQuietAfter) == 0) report_full_rings();
+  if (++ticks_ % (1s / kQuietAfter) != 0) return;
+  report_full_rings();
+  retry_unicast_ports();
 }
 
 // The first lane counts what it never saw as lost on this leg, which would else be blamed on the network.

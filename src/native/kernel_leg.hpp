@@ -43,6 +43,7 @@ class KernelLeg final : public NetworkLeg {
   void make_room_for(std::size_t packets) override;
   void set_source_ports(const std::vector<platform::MediaThread::SourcePort>& ports) override;
   void set_unicast_ports(const std::vector<std::uint16_t>& ports) override;
+  bool is_port_in_use(std::uint16_t port) const override;
 
   TrueTime watch(std::vector<pollfd>& watched, Sleep sleep) override;
   void collect(std::span<const pollfd> polled, Turn& turn) override;
@@ -97,6 +98,7 @@ class KernelLeg final : public NetworkLeg {
   void find_local_listeners();
 
   void tick();
+  void retry_unicast_ports();
 
   /// True while the leg has its carrier, but its streams and all other traffic stopped together over 500 ms ago.
   bool is_silently_cut() const {

@@ -59,6 +59,7 @@ class MediaLane final : public platform::MediaThread,
   void set_unicast_ports(const std::vector<std::uint16_t>& ports) override {
     for (const Leg leg : kLegs) network_.leg(leg).set_unicast_ports(ports);
   }
+  bool is_port_in_use(Leg leg, std::uint16_t port) const override { return network_.leg(leg).is_port_in_use(port); }
 
   /// What the converters run on.
   void set_sample_clock(const std::optional<Timeline>& count, Duration renumbering) {

@@ -59,6 +59,7 @@ class NetworkLeg {
   virtual void make_room_for(std::size_t /*packets*/) {}
   virtual void set_source_ports(const std::vector<platform::MediaThread::SourcePort>& /*ports*/) {}
   virtual void set_unicast_ports(const std::vector<std::uint16_t>& ports) = 0;
+  virtual bool is_port_in_use(std::uint16_t /*port*/) const { return false; }
 
   /// Tells the switch the show's shortest latency, and returns its answer for choose_wake_interval().
   virtual std::optional<Duration> exchange_latency(Duration /*shortest*/) { return 0ns; }

@@ -47,6 +47,7 @@ Device::Device(const DeviceConfig& config, const platform::Platform& platform, p
       show_(config.show),
       has_controller_(config.keeper.has_value()),
       timekeeper_(config.timing, platform, network),
+      feeds_(network, platform.media_thread, config.feed_disk, platform.clock.now()),
       engine_(config.own_latency.value.value_or(config.latency),
               platform.media_thread ? *platform.media_thread : static_cast<MediaPlatform&>(*this), *this,
               platform.media_thread ? media::Threads::two : media::Threads::one),
@@ -282,6 +283,7 @@ LocalTime Device::run() {
   LocalTime due = keep_time();
   due = std::min(due, run_media());
   if (failovers_) due = std::min(due, play_file_routes());
+  if (!feeds_.is_empty()) due = std::min(due, feeds_.run(platform_.clock.now()));
   if (!announcer_.is_idle()) due = std::min(due, announce());
   if (keeper_) {
     due = std::min(due, ask_keepers());

@@ -37,6 +37,7 @@ struct DeviceConfig {
   Uid show = 0;
   bool sends_files = false;
   FeedConfigs feeds{};
+  platform::Disk* feed_disk = nullptr;  ///< where it keeps what it learns of their senders
 };
 
 /// This is its control side, which tells a MediaEngine what to do. It sends and plays nothing until it has show time.
@@ -141,7 +142,7 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   Duration room_made_for_{};     ///< the latency in force at the last make_room()
   std::uint64_t gaps_lost_ = 0;  ///< of the engine's findings, as last taken
   std::uint64_t differing_copies_ = 0;
-  FeedInputs feeds_{network_, platform_.media_thread};
+  FeedInputs feeds_;
   MediaEngine engine_;
   media::Receiver& receiver_;
   MissedLatency missed_latency_{uid_, receiver_};

@@ -5,6 +5,8 @@
 namespace corvane::nodes {
 namespace {
 
+constexpr Duration kBetweenLooks = 100ms;
+
 constexpr Duration kUsualBuffer = 10ms;
 constexpr Duration kLongestChosenBuffer = 320ms;
 
@@ -17,11 +19,11 @@ media::FeedBufferRange range_of(const FeedConfig& config) {
   return {least, kLongestChosenBuffer};
 }
 
-template <class Visit>
-void for_each_flow(const std::map<Uid, std::shared_ptr<media::FeedInput>>& inputs, const Visit& visit) {
-  for (const auto& [stream, input] : inputs) {
+template <class Feeds, class Visit>
+void for_each_flow(const Feeds& feeds, const Visit& visit) {
+  for (const auto& [stream, feed] : feeds) {
     for (const Leg leg : kLegs) {
-      if (const media::Flow& flow = input->source().stream.flows[leg]; flow.exists()) visit(leg, flow);
+      if (const media::Flow& flow = feed.input->source().stream.flows[leg]; flow.exists()) visit(leg, flow);
     }
   }
 }
@@ -29,17 +31,23 @@ void for_each_flow(const std::map<Uid, std::shared_ptr<media::FeedInput>>& input
 }  // namespace
 
 void FeedInputs::follow(const FeedConfigs& configs) {
-  if (configs.empty() && inputs_.empty()) return;
-  auto before = std::exchange(inputs_, {});
+  if (configs.empty() && feeds_.empty()) return;
+  const auto before = std::exchange(feeds_, {});
   for (const auto& [stream, config] : configs) {
     const media::FeedSource source = config.feed.source();
     const auto old = before.find(stream);
-    const bool is_same =
-        old != before.end() && old->second->source() == source && old->second->range() == range_of(config);
-    inputs_[stream] = is_same ? old->second : std::make_shared<media::FeedInput>(source, range_of(config));
+    Feed& feed =
+        feeds_[stream] = {nullptr, config.key, {range_of(config), config.feed.senders, store_.recall(config.key)}};
+    if (old != before.end() && old->second.input->source() == source && old->second.key == config.key) {
+      feed.settings.recalled = old->second.settings.recalled;
+      feed.input = old->second.input;
+      feed.input->configure(feed.settings);
+    } else {
+      feed.input = std::make_shared<media::FeedInput>(source, feed.settings);
+    }
   }
   std::vector<std::uint16_t> unicast_ports;
-  for_each_flow(inputs_, [&](Leg leg, const media::Flow& flow) {
+  for_each_flow(feeds_, [&](Leg leg, const media::Flow& flow) {
     flow.group.address.is_multicast() ? network_.join(leg, flow.group, flow.source)
                                       : unicast_ports.push_back(flow.group.port);
   });
@@ -50,15 +58,50 @@ void FeedInputs::follow(const FeedConfigs& configs) {
   for (const std::uint16_t port : unicast_ports) network_.listen(port);
 }
 
+LocalTime FeedInputs::run(LocalTime now) {
+  if (now < due_) return due_;
+  for (auto& [stream, feed] : feeds_) {
+    if (const auto& report = feed.input->report(); report.settings == feed.settings)
+      store_.save(feed.key, report.binding);
+  }
+  if (store_.run(now)) {
+    for (auto& [stream, feed] : feeds_) {
+      feed.settings.recalled = store_.recall(feed.key);
+      feed.input->configure(feed.settings);
+    }
+  }
+  return due_ = now + kBetweenLooks;
+}
+
 std::shared_ptr<media::FeedInput> FeedInputs::input_of(Uid stream) const {
-  const auto found = inputs_.find(stream);
-  return found == inputs_.end() ? nullptr : found->second;
+  const auto found = feeds_.find(stream);
+  return found == feeds_.end() ? nullptr : found->second.input;
 }
 
 std::vector<media::FeedStatus> FeedInputs::statuses() const {
   std::vector<media::FeedStatus> all;
-  for (const auto& [stream, input] : inputs_) all.emplace_back(input->status()).stream = stream;
+  for (const auto& [stream, feed] : feeds_) {
+    media::FeedStatus& status = all.emplace_back(feed.input->status());
+    status.stream = stream;
+    if (status.state == media::FeedState::absent) status.state = cause_of_absence(feed.input->source());
+  }
   return all;
+}
+
+media::FeedState FeedInputs::cause_of_absence(const media::FeedSource& source) const {
+  bool may_come = false;
+  for (const Leg leg : kLegs) {
+    const media::Flow& flow = source.stream.flows[leg];
+    if (!flow.exists()) continue;
+    may_come |= !source.is_unicast(leg);
+    for (const Leg own : kLegs) {
+      may_come |= network_.address(own) == wire::Ipv4{};
+      if (network_.address(own) != flow.group.address) continue;
+      if (lanes_ != nullptr && lanes_->is_port_in_use(own, flow.group.port)) return media::FeedState::port_in_use;
+      may_come = true;
+    }
+  }
+  return may_come ? media::FeedState::absent : media::FeedState::other_address;
 }
 
 }  // namespace corvane::nodes

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "media/feed_input.hpp"
+#include "nodes/feed_binding_store.hpp"
 #include "platform/media_thread.hpp"
 #include "platform/network.hpp"
 
@@ -14,6 +15,7 @@ namespace corvane::nodes {
 struct FeedConfig {
   media::ForeignFeed feed;
   Duration skew_window{};  ///< of the device
+  std::string key{};       ///< on the disk. A stream that is added again, or given another source, has another
 };
 
 /// By the uid of the stream that each is sent on as.
@@ -21,11 +23,17 @@ using FeedConfigs = std::map<Uid, FeedConfig>;
 
 class FeedInputs {
  public:
-  /// `lanes` is null if the engine has no thread of its own.
-  FeedInputs(platform::Network& network, platform::MediaThread* lanes) : network_(network), lanes_(lanes) {}
+  /// `lanes` is null if the engine has no thread of its own, and `disk` if nothing is to be remembered.
+  FeedInputs(platform::Network& network, platform::MediaThread* lanes, platform::Disk* disk, LocalTime now)
+      : network_(network), lanes_(lanes), store_(disk, now) {}
 
-  /// A feed whose source and buffer are as before plays on.
+  /// A feed whose source is as before plays on.
   void follow(const FeedConfigs& configs);
+
+  bool is_empty() const { return feeds_.empty(); }
+
+  /// Saves what the feeds have learnt of their senders. Returns when it should next run.
+  LocalTime run(LocalTime now);
 
   /// Null unless that stream carries a feed.
   std::shared_ptr<media::FeedInput> input_of(Uid stream) const;
@@ -34,13 +42,23 @@ class FeedInputs {
 
   template <class Visit>
   void for_each_source(const Visit& visit) const {
-    for (const auto& [stream, input] : inputs_) visit(input->source().stream);
+    for (const auto& [stream, feed] : feeds_) visit(feed.input->source().stream);
   }
 
  private:
+  struct Feed {
+    std::shared_ptr<media::FeedInput> input;
+    std::string key;
+    media::FeedSettings settings;
+  };
+
+  media::FeedState cause_of_absence(const media::FeedSource& source) const;
+
   platform::Network& network_;
   platform::MediaThread* lanes_;
-  std::map<Uid, std::shared_ptr<media::FeedInput>> inputs_;
+  FeedBindingStore store_;
+  std::map<Uid, Feed> feeds_;
+  LocalTime due_;
 };
 
 }  // namespace corvane::nodes

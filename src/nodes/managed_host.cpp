@@ -193,7 +193,9 @@ DeviceConfig ManagedHost::device_config(const control::NodeSettings& settings) c
   config.latency_change = settings.latency_change;
   for (const control::Input& input : settings.inputs) {
     config.streams.push_back(input.source.stream);
-    if (input.feed) config.feeds[input.source.stream.uid] = {*input.feed, input.skew_window};
+    if (const media::Stream& stream = input.source.stream; input.feed)
+      config.feeds[stream.uid] = {*input.feed, input.skew_window,
+                                  fmt::format("{:08x}-{:08x}-{:08x}", stream.uid, stream.birth, stream.ssrc_salt)};
     if (announces_) config.announced.push_back(input.source);
     if (announces_ && !input.labels.empty()) config.labels[input.source.stream.uid] = input.labels;
   }
@@ -260,7 +262,10 @@ void ManagedHost::start(const control::NodeSettings& settings) {
     host_ =
         (grandmaster_ = std::make_unique<Grandmaster>(settings.timing, herald, addresses_, platform_, network_)).get();
   } else {
-    host_ = (device_ = std::make_unique<Device>(device_config(settings), platform_, network_)).get();
+    DeviceConfig config = device_config(settings);
+    disk_.feeds.mount(fmt::format("feeds/{:08x}/", settings.show.uid));
+    config.feed_disk = &disk_.feeds;
+    host_ = (device_ = std::make_unique<Device>(config, platform_, network_)).get();
   }
   if (former_) device_ ? device_->inherit(*former_) : grandmaster_->timekeeper().inherit(former_->clocks);
   for (const Leg leg : kLegs) {

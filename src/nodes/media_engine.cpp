@@ -126,7 +126,7 @@ bool MediaEngine::is_of_a_feed(Leg leg, const wire::Datagram& datagram, LocalTim
   for (const auto& feed : feeds_) {
     if (!feed->take(leg, datagram, arrived, player_.clock())) continue;
     is_taken = true;
-    least_margin_ = std::min(least_margin_, feed->range().least);
+    least_margin_ = std::min(least_margin_, feed->least_buffer());
   }
   return is_taken;
 }
@@ -137,7 +137,7 @@ LocalTime MediaEngine::run() {
   const media::MediaClock& clock = player_.clock();
   ShowTime due = ShowTime::never();
   if (clock.is_set()) {
-    for (const auto& feed : feeds_) feed->advance(clock.now());
+    for (const auto& feed : feeds_) feed->advance(clock);
     for (const auto& running : senders_) {
       due = std::min(due, send_due(*running, clock.now()));
       batch_.end_period();

@@ -35,7 +35,7 @@ std::optional<platform::DiskEvent> SharedDisk::Part::poll(LocalTime /*now*/) {
 }
 
 void SharedDisk::commit_next(LocalTime now) {
-  for (Part* part : {&routes, &settings, &latest_states}) {
+  for (Part* part : {&routes, &settings, &latest_states, &feeds}) {
     if (busy_ || !part->waiting_) continue;
     busy_ = true;
     committer_ = part;
@@ -63,7 +63,7 @@ void SharedDisk::poll(LocalTime now) {
     }
     if (auto* opened = std::get_if<platform::DiskOpened>(&*event)) contents_ = std::move(opened->contents);
     if (const auto* failed = std::get_if<platform::DiskFailed>(&*event)) failure_to_open_ = *failed;
-    for (Part* part : {&routes, &settings, &latest_states}) {
+    for (Part* part : {&routes, &settings, &latest_states, &feeds}) {
       if (part->prefix_) part->mount(*part->prefix_);
     }
   }

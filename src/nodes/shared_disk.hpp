@@ -39,6 +39,7 @@ class SharedDisk {
   Part settings{*this};
   Part routes{*this};
   Part latest_states{*this};
+  Part feeds{*this};
 
   /// Passes on what the disk has done. Call it before the parts' users run, and next_poll() after.
   void poll(LocalTime now);

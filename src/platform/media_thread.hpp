@@ -98,6 +98,9 @@ class MediaThread : public MediaPlatform {
 
   /// What is sent to the device's own addresses on these UDP ports goes to the task.
   virtual void set_unicast_ports(const std::vector<std::uint16_t>& /*ports*/) {}
+
+  /// Whether another program has one of those. It is tried again each second.
+  virtual bool is_port_in_use(Leg /*leg*/, std::uint16_t /*port*/) const { return false; }
 };
 
 }  // namespace corvane::platform

@@ -195,6 +195,10 @@ void list_stream(Listing& out, const Show& show, const Stream& stream, const Car
     if (!card_inputs.empty()) out.put("card_inputs", format_card_inputs(card_inputs));
     if (!stream.wav.empty()) out.put("wav", stream.wav);
     if (stream.feed && stream.feed->buffer) out.put("buffer", *stream.feed->buffer);
+    for (const Leg leg : kLegs) {
+      if (stream.feed && stream.feed->senders[leg] != wire::Ipv4{})
+        out.put(fmt::format("{}_sender", name(leg)), wire::dotted(stream.feed->senders[leg]));
+    }
     if (stream.feed) out.put_lines("sdp", stream.feed->sdp);
     return;
   }

@@ -22,14 +22,41 @@ std::string senders_in_words(const media::Stream& stream) {
 
 }  // namespace
 
+Result<> check_destination(const Show& show, const media::FeedSource& source, NodeId device,
+                           const KnownAddresses& known) {
+  const PerLeg<wire::Ipv4> own = known(device);
+  for (const Leg leg : kLegs) {
+    const wire::Ipv4 to = source.stream.flows[leg].group.address;
+    if (!source.stream.flows[leg].exists() || !source.is_unicast(leg) || to == own.red || to == own.blue) continue;
+    const std::string& name = show.nodes[device].name;
+    for (NodeId node = 0; node < show.nodes.size(); ++node) {
+      if (show.nodes[node].removed || (known(node).red != to && known(node).blue != to)) continue;
+      return fail("that feed is sent to {}, which is the address of {}; send it to {}, and use the SDP of that",
+                  dotted(to), show.nodes[node].name, name);
+    }
+    if (own.red != wire::Ipv4{} && own.blue != wire::Ipv4{})
+      return fail("that feed is sent to {}, and {} has {}; send it there, and use the SDP of that", dotted(to), name,
+                  media::addresses_text(own, " and "));
+  }
+  return {};
+}
+
 Result<> check_feeds(const Show& show) {
   std::multimap<std::tuple<NodeId, Leg, std::uint16_t>, std::pair<wire::Ipv4, const Stream*>> unicast;
   std::map<wire::Ipv4, const Stream*> groups;
   for (const Stream& stream : show.streams) {
     if (!stream.feed || stream.removed) continue;
     const media::FeedSource source = stream.feed->source();
+    const auto fixed = [&](NodeId node) { return show.nodes[node].addresses; };
+    if (Result<> reaches = check_destination(show, source, stream.sender, fixed); !reaches) return reaches;
     for (const Leg leg : kLegs) {
       const media::Flow& flow = source.stream.flows[leg];
+      const wire::Ipv4 named = stream.feed->senders[leg];
+      if (named != wire::Ipv4{} && !flow.exists())
+        return fail("the feed of \"{}\" has no {} leg; give it no sender there", stream.name, name(leg));
+      if (named != wire::Ipv4{} && flow.source != wire::Ipv4{} && flow.source != named)
+        return fail("the SDP of \"{}\" lets in only {} on {}; change its `a=source-filter` line", stream.name,
+                    dotted(flow.source), name(leg));
       if (!flow.exists()) continue;
       if (!source.is_unicast(leg)) {
         groups[flow.group.address] = &stream;

@@ -9,6 +9,14 @@
 #include "show/units.hpp"
 
 namespace corvane::show {
+namespace {
+
+Result<StreamId> stream_called(const Show& show, const std::string& name) {
+  if (const std::optional<StreamId> id = find_stream(show, name)) return *id;
+  return fail("the show has no stream called \"{}\"; {}", name, suggestion(name, names_of(show.streams)));
+}
+
+}  // namespace
 
 std::string NewStream::text() const {
   std::vector<std::string> texts;
@@ -34,10 +42,19 @@ Result<Show> with_stream(const Show& running, const NewStream& stream) {
   });
 }
 
+Result<Show> with_feed_from(const Show& running, const std::string& name, PerLeg<wire::Ipv4> senders) {
+  Show file = without_removed(running);
+  const Result<StreamId> id = stream_called(file, name);
+  if (!id) return tl::unexpected(id.error());
+  if (!file.streams[*id].feed) return fail("\"{}\" is no feed from another clock", name);
+  file.streams[*id].feed->senders = senders;
+  return file;
+}
+
 Result<Show> without_stream(const Show& running, const std::string& name) {
   Show file = without_removed(running);
-  const std::optional<StreamId> id = find_stream(file, name);
-  if (!id) return fail("the show has no stream called \"{}\"; {}", name, suggestion(name, names_of(file.streams)));
+  const Result<StreamId> id = stream_called(file, name);
+  if (!id) return tl::unexpected(id.error());
   file.streams[*id].removed = true;
   std::erase_if(file.routes, [&](const Route& route) { return route.media.stream.id == *id; });
   const auto drop_backup = [&](Route& route) {

@@ -23,6 +23,7 @@ struct NewStream {
 };
 
 Result<Show> with_stream(const Show& running, const NewStream& stream);
+Result<Show> with_feed_from(const Show& running, const std::string& name, PerLeg<wire::Ipv4> senders);
 Result<Show> without_stream(const Show& running, const std::string& name);
 
 }  // namespace corvane::show

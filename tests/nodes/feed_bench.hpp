@@ -29,6 +29,13 @@ struct FarSender {
   PerLeg<double> loss{};
 };
 
+/// It sends to the same groups, and only its second channel has sound.
+struct SecondSender {
+  std::uint8_t host = 8;  ///< the last byte of its addresses. The far sender's is 9
+  std::uint32_t ssrc = 66;
+  PerLeg<bool> legs{true, true};
+};
+
 class FeedBench final : QuietPlatform, media::ReceiverActions {
  public:
   static constexpr double kHertz = 997;
@@ -41,14 +48,29 @@ class FeedBench final : QuietPlatform, media::ReceiverActions {
     double delay = 0;  ///< in seconds, less that of the first block. It is followed from each block to the next
   };
 
-  explicit FeedBench(std::uint64_t seed = 1, media::FeedBufferRange range = {10ms, 320ms}) : random_(seed) {
+  explicit FeedBench(std::uint64_t seed = 1, media::FeedBufferRange range = {10ms, 320ms}, Duration latency = 4ms)
+      : settings{range}, random_(seed), latency_(latency) {
+    restart_input();
+    engine_.receiver().set_clock({}, now_);
+  }
+
+  /// As after a restart of its device, which knows only the `settings`.
+  void restart_input() {
     const auto source = media::feed_source(
         "v=0\no=- 1 0 IN IP4 10.1.0.9\ns=truck\nt=0 0\na=group:DUP a b\na=extmap:1 urn:x-corvane:shift\n"
         "m=audio 5004 RTP/AVP 96\nc=IN IP4 239.61.0.1\na=rtpmap:96 L24/48000/2\na=mid:a\n"
         "m=audio 5004 RTP/AVP 96\nc=IN IP4 239.62.0.1\na=rtpmap:96 L24/48000/2\na=mid:b\n");
-    input = std::make_shared<media::FeedInput>(source.value(), range);
-    engine_.set_senders({{.sender = media::Sender(stream_, 4ms), .feed = input}});
-    engine_.receiver().set_clock({}, now_);
+    input = std::make_shared<media::FeedInput>(source.value(), settings);
+    engine_.set_senders({{.sender = media::Sender(stream_, latency_), .feed = input}});
+  }
+
+  /// The sender stops for so long, and goes on with its next sample.
+  void slip(Duration by) { exact_ += seconds(by); }
+
+  /// The sender's numbers go back by so many packets, and so does its sound.
+  void rewind(int by) {
+    sequence_ = static_cast<std::uint16_t>(sequence_ - by);
+    sample_ -= by * far.samples_per_packet;
   }
 
   void run_for(Duration span) {
@@ -74,6 +96,8 @@ class FeedBench final : QuietPlatform, media::ReceiverActions {
   }
 
   FarSender far;
+  std::optional<SecondSender> second;
+  media::FeedSettings settings;
   bool is_first_lane_stalled = false;
   std::shared_ptr<media::FeedInput> input;
   std::optional<Duration> began;  ///< when its first packet was sent
@@ -82,7 +106,9 @@ class FeedBench final : QuietPlatform, media::ReceiverActions {
   std::int64_t late = 0;       ///< sent over 1 ms after their time
   std::int64_t differing = 0;  ///< that both lanes sent
   std::int64_t doubled = 0;
-  double worst_click = 0;  ///< between samples that follow each other, of full scale
+  std::int64_t of_second = 0;  ///< that had its sound. They are not among the `packets`
+  Duration latest{};           ///< that a packet was sent after its time
+  double worst_click = 0;      ///< between samples that follow each other, of full scale
   std::vector<Block> blocks;
 
  private:
@@ -93,6 +119,7 @@ class FeedBench final : QuietPlatform, media::ReceiverActions {
     LocalTime at;
     Leg leg = Leg::red;
     std::vector<std::uint8_t> bytes;
+    std::uint8_t host = 9;
 
     bool operator<(const Arrival& rival) const { return at > rival.at; }
   };
@@ -107,6 +134,7 @@ class FeedBench final : QuietPlatform, media::ReceiverActions {
       for (const Leg leg : kLegs) {
         if (far.is_on && !random_.chance(far.loss[leg]))
           in_flight_.push({leaves_ + far.path[leg] + each * 1us, leg, packet()});
+        if (second && second->legs[leg]) in_flight_.push({leaves_ + 50us, leg, packet_of_second(), second->host});
       }
     }
     positions_[sent_until_] = sample_;
@@ -130,10 +158,18 @@ class FeedBench final : QuietPlatform, media::ReceiverActions {
     return bytes;
   }
 
+  std::vector<std::uint8_t> packet_of_second() const {
+    std::vector<std::uint8_t> bytes(wire::kRtpHeaderSize + 6 * static_cast<std::size_t>(far.samples_per_packet));
+    const wire::RtpHeader header{false, 96, static_cast<std::uint16_t>(sequence_ + 30'000),
+                                 static_cast<std::uint32_t>(sample_ + 1'000'000), second->ssrc};
+    for (MutableBytes rest = wire::write_rtp(header, bytes); !rest.empty(); rest = rest.subspan(6)) rest[3] = 0x40;
+    return bytes;
+  }
+
   void take_turn(platform::MediaTask& lane, std::vector<Arrival>& waiting) {
     lane.begin_turn(now_);
-    for (const auto& [at, leg, bytes] : waiting) {
-      const wire::Ipv4 source = wire::Ipv4::of(10, leg == Leg::red ? 1 : 2, 0, 9);
+    for (const auto& [at, leg, bytes, host] : waiting) {
+      const wire::Ipv4 source = wire::Ipv4::of(10, leg == Leg::red ? 1 : 2, 0, host);
       lane.on_datagram(leg, {{source, 5004}, input->source().stream.flows[leg].group, 0, bytes}, at);
     }
     waiting.clear();
@@ -149,6 +185,8 @@ class FeedBench final : QuietPlatform, media::ReceiverActions {
     differing += !std::ranges::equal(kept->second, rtp.payload);
     if (recent_.size() > 500) recent_.erase(recent_.begin());
     if (!is_new) return;
+    if (rtp.payload[3] != 0) return void(++of_second);
+    latest = std::max(latest, ShowTime{now_.ns} - media::time_of({stamp + 48}));
     if (!began) began = now_ - kNoon;
     ++packets;
     late += ShowTime{now_.ns} > media::time_of({stamp + 48}) + 1ms;
@@ -215,9 +253,10 @@ class FeedBench final : QuietPlatform, media::ReceiverActions {
   void wake_player() override {}
 
   Random random_;
+  Duration latency_;
   LocalTime now_ = kNoon;
   media::Stream stream_{.format = media::AudioFormat{2}, .flows = eight_channels(0).flows};
-  MediaEngine engine_{4ms, *this, *this, media::Threads::two};
+  MediaEngine engine_{latency_, *this, *this, media::Threads::two};
   StandbyEngine& standby_ = engine_.add_standby(*this);
 
   double exact_ = 0;  ///< seconds, until the end of the sender's last burst

@@ -170,13 +170,103 @@ TEST(AFeed, WhosePathsBecomeLongerThanItsBufferBeginsAgain) {
 TEST(AFeed, NeverPlaysItsLastSecondsAgain) {
   FeedBench bench;
   bench.run_for(4s);
-  bench.far.first_timestamp -= 3 * media::kSampleRate;
+  bench.rewind(3000);
   bench.run_for(100ms);
   const std::int64_t packets = bench.packets;
   bench.run_for(2800ms);
-  EXPECT_EQ(bench.packets, packets);
+  EXPECT_EQ(std::pair(bench.packets, bench.input->status().state), std::pair(packets, FeedState::repeated));
   bench.run_for(2s);
   EXPECT_GT(bench.packets, packets + 1000);
+}
+
+TEST(AFeed, WhoseTimestampsGoBackOverNewSoundIsOnlyTimedAgain) {
+  for (const Duration back : {5ms, 80ms, 1500ms, 5000ms}) {
+    FeedBench bench;
+    bench.far.path.blue = 2ms;
+    bench.run_for(2s);
+    bench.far.first_timestamp -= static_cast<std::uint32_t>(media::samples_in(back));
+    bench.run_for(6s);
+    EXPECT_NEAR(static_cast<double>(bench.missing), 500, 100) << back.count();
+    EXPECT_LT(bench.worst_click, kClick);
+  }
+}
+
+TEST(AFeed, WhoseSenderCountsFromTheStartAgainUnderANewSsrcIsOnlyTimedAgain) {
+  FeedBench bench;
+  bench.run_for(5s);
+  bench.rewind(5000);
+  bench.far.ssrc = 9;
+  bench.run_for(6s);
+  EXPECT_NEAR(static_cast<double>(bench.missing), 600, 100);
+}
+
+/// The last second came in time, and whole.
+void expect_settled(FeedBench& bench) {
+  const std::int64_t late = bench.late, packets = bench.packets;
+  bench.run_for(1s);
+  EXPECT_EQ(std::pair(bench.late, bench.packets), std::pair(late, packets + 1000));
+  EXPECT_EQ(bench.differing, 0);
+  EXPECT_LT(bench.worst_click, kClick);
+}
+
+TEST(AFeed, ThatSlipsByMoreThanItsBufferLosesNothingIfTheLatencyHasRoom) {
+  for (const auto& [slip, latency] : {std::pair{12ms, 30ms}, {12ms, 100ms}, {30ms, 100ms}}) {
+    FeedBench bench(1, {10ms, 320ms}, latency);
+    bench.far.jitter = busy_host;
+    bench.run_for(3s);
+    bench.slip(slip);
+    bench.run_for(5s + 1000 * slip);
+    EXPECT_EQ(bench.missing, 0);
+    EXPECT_LT(bench.latest, slip);
+    bench.far.jitter = FarSender{}.jitter;
+    expect_settled(bench);
+  }
+}
+
+TEST(AFeed, ThatSlipsByMoreThanAQuarterOfTheLatencyHasOneGapOfThatLength) {
+  FeedBench bench(1, {10ms, 320ms}, 100ms);
+  bench.run_for(3s);
+  bench.slip(50ms);
+  bench.run_for(1s);
+  EXPECT_NEAR(static_cast<double>(bench.missing), 51, 2);
+  expect_settled(bench);
+}
+
+TEST(AFeed, WhoseOtherLegIsBeyondItsBufferLosesNothingToACutIfTheLatencyHasRoom) {
+  FeedBench bench(1, {10ms, 320ms}, 100ms);
+  bench.far.loss.blue = 1;
+  bench.run_for(2s);
+  bench.far.path.blue = 15ms;
+  bench.far.loss.blue = 0;
+  bench.run_for(2s);
+  bench.far.loss.red = 1;
+  bench.run_for(15s);
+  EXPECT_EQ(bench.missing, 0);
+  expect_settled(bench);
+  EXPECT_EQ(bench.input->status().is_whole, (PerLeg<bool>{false, true}));
+}
+
+TEST(AFeed, GlidesToANewBufferWithNoGap) {
+  for (const auto& [before, after] : {std::pair{10ms, 12ms}, {10ms, 20ms}, {20ms, 10ms}}) {
+    FeedBench bench(1, {before, before});
+    bench.run_for(2s);
+    bench.input->configure({{after, after}});
+    bench.run_for(40s);
+    expect_unbroken(bench);
+    EXPECT_EQ(bench.input->status().buffer, after);
+    EXPECT_NEAR(bench.blocks.back().delay, seconds(after - before), 0.6e-3);
+    EXPECT_LT(bench.delay_range_ms(), seconds(abs(after - before)) * 1e3 + 0.1);
+  }
+}
+
+TEST(AFeed, ThatIsLosingSoundTakesALongerBufferAtOnce) {
+  FeedBench bench(1, {10ms, 10ms});
+  bench.run_for(2s);
+  bench.far.jitter = [](Random& random) { return random.chance(0.02) ? 30ms : 0ms; };
+  bench.run_for(2s);
+  bench.input->configure({{40ms, 40ms}});
+  bench.run_for(500ms);
+  expect_settled(bench);
 }
 
 TEST(AFeed, AtAnotherRateOrInAnotherFormatIsNeverSent) {
@@ -209,7 +299,7 @@ TEST(AFeed, IsTakenInAndReadWithNoAllocation) {
     wire::write_rtp({false, 96, each, each * 48U, 1}, packet);
     const wire::Datagram datagram{{{9}, 5004}, bench.input->source().stream.flows.red.group, 0, packet};
     bench.input->take(Leg::red, datagram, clock.local_now(), clock);
-    bench.input->advance(clock.now());
+    bench.input->advance(clock);
     read += bench.input->read(media::FeedInput::Lane::first, media::sample_at(clock.now()),
                               MutableBytes(packet).subspan(12));
   }

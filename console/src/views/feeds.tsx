@@ -13,6 +13,11 @@ const troubles: Record<Exclude<Feed["state"], "playing">, [Tone, string]> = {
   "wrong-format": ["failing", "Not in the format of its SDP"],
   "wrong-rate": ["failing", "Not at 48 kHz"],
   timing: ["pending", "Being timed"],
+  "other-sender": ["failing", "Comes only from another sender"],
+  "two-senders": ["failing", "Two senders: see its alarm"],
+  repeated: ["failing", "Repeats its last packets"],
+  "other-address": ["failing", "Sent to another address"],
+  "port-in-use": ["failing", "Another program has its port"],
 };
 
 function standingOf({ state, whole_on = [], fast_ppm = 0, buffer_ms }: Feed): [Tone, string] {

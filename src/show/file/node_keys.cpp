@@ -17,6 +17,8 @@ void read_display_keys(Table& table, Node& node) {
   table.read("displays", node.displays, 0, kMostOutputs);
 }
 
+}  // namespace
+
 void read_address(Table& table, std::string_view key, wire::Ipv4& address) {
   const auto given = table.find(key);
   if (!given) return;
@@ -24,8 +26,6 @@ void read_address(Table& table, std::string_view key, wire::Ipv4& address) {
   if (!parsed || parsed->is_multicast()) given->expected("a host's IPv4 address, such as \"10.1.0.5\"");
   address = *parsed;
 }
-
-}  // namespace
 
 void read_node_keys(Table& table, Node& node) {
   read_oscillator_keys(table, node.oscillator);

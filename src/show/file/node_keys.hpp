@@ -8,6 +8,9 @@ namespace corvane::show::file {
 
 inline constexpr std::int64_t kMostOutputs = 1024;
 
+/// A host's. It is left as it is without that key.
+void read_address(Table& table, std::string_view key, wire::Ipv4& address);
+
 /// Those that suit `node.role`.
 void read_node_keys(Table& table, Node& node);
 

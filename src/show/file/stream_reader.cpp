@@ -11,6 +11,7 @@
 #include "show/file/draft.hpp"
 #include "show/file/labels_reader.hpp"
 #include "show/file/limits.hpp"
+#include "show/file/node_keys.hpp"
 #include "show/sound_check.hpp"
 #include "show/wav_place.hpp"
 #include "wire/address_text.hpp"
@@ -93,8 +94,10 @@ void read_wav(Table& block, const Draft& draft, Stream& stream, media::AudioForm
 
 void read_feed(Table& block, Stream& stream, media::AudioFormat& format) {
   const auto text = block.find("sdp");
-  const auto buffer = block.find("buffer");
-  if (buffer && !text) buffer->reject("`buffer` is for a feed from another clock; give its `sdp`, or leave this out");
+  for (const char* key : {"buffer", "red_sender", "blue_sender"}) {
+    if (const auto given = block.find(key); given && !text)
+      given->reject("`{}` is for a feed from another clock; give its `sdp`, or leave this out", key);
+  }
   if (!text) return;
   for (const char* key : {"wav", "card_inputs"}) {
     if (const auto other = block.find(key)) other->reject("a stream has one source; leave out `{}` or `sdp`", key);
@@ -102,7 +105,10 @@ void read_feed(Table& block, Stream& stream, media::AudioFormat& format) {
   const Result<std::string> sdp = media::feed_sdp(text->text());
   if (!sdp) text->reject("{}", sdp.error().message);
   stream.feed = {*sdp};
-  if (buffer) stream.feed->buffer = buffer->duration(media::kShortestFeedBuffer, media::kLongestFeedBuffer);
+  read_address(block, "red_sender", stream.feed->senders.red);
+  read_address(block, "blue_sender", stream.feed->senders.blue);
+  if (const auto buffer = block.find("buffer"))
+    stream.feed->buffer = buffer->duration(media::kShortestFeedBuffer, media::kLongestFeedBuffer);
   const std::uint16_t channels = stream.feed->source().channels();
   if (const auto given = block.find("channels"); given && channels != format.channels)
     given->reject("the feed has {} channels, not {}; leave `channels` out", channels, format.channels);
