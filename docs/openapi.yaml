@@ -358,6 +358,14 @@ paths:
       parameters: *wait
       requestBody: { content: { application/json: { schema: { $ref: "#/components/schemas/StreamRemoval" } } } }
       responses: *outcomes
+  /api/v1/streams/{name}/sender:
+    parameters: [{ name: name, in: path, required: true, schema: { type: string } }]
+    put:
+      summary: Say which addresses a feed from another clock must come from
+      x-needs: operator
+      parameters: *wait
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/FeedSender" } } } }
+      responses: *outcomes
   /api/v1/labels:
     get:
       summary: The labels of channels and outputs
@@ -781,6 +789,10 @@ components:
         changes: { $ref: "#/components/schemas/Diff/properties/changes" }
         notes: { type: array, items: *text }
         digest: { type: string, description: "Of `changes`" }
+    FeedSender:
+      type: object
+      description: It needs an address on at least one network
+      properties: { id: *id, ticket: *ticket, who: *who, emergency: *emergency, red: *text, blue: *text, switched_off: { type: array, items: *text } }
     StreamRemoval:
       type: object
       properties: { id: *id, ticket: *ticket, who: *who, emergency: *emergency, may_remove: { type: array, items: *text }, switched_off: { type: array, items: *text } }
@@ -964,7 +976,9 @@ components:
                 description: Of a stream that is resampled from another clock. The last three come only while it is playing
                 properties:
                   sent_to: *text
-                  state: { enum: [unknown, absent, wrong-format, timing, wrong-rate, playing] }
+                  state: { enum: [unknown, absent, wrong-format, timing, wrong-rate, playing, other-sender, two-senders, repeated, other-address, port-in-use] }
+                  sender: { type: object, description: "The addresses that it is bound to, once there are any", properties: { red: *text, blue: *text } }
+                  is_sender_in_show: { type: boolean, description: "If not, only its device knows the sender" }
                   fast_ppm: { type: number }
                   buffer_ms: { type: number }
                   whole_on: { type: array, items: { enum: [red, blue] } }

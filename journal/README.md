@@ -104,6 +104,7 @@ Each bug has a page in [bugs/](bugs/README.md). [detailed-rules/](detailed-rules
 | [native-rehearsal](native-rehearsal.md) | Frames stay in the kernel until a fault diverts them to the rig's own fault code. It found joins that were never repeated. |
 | [packet-tags](packet-tags.md) | SipHash in a pair of CSRCs, which others step over, in every packet of a plant with keys. |
 | [feeds-from-another-clock](feeds-from-another-clock.md) | One device resamples such a feed, by a line under its packets' arrivals, and sends it on as an ordinary stream. |
+| [binding-a-feed](binding-a-feed.md) | A feed is bound to the first sender that is heard alone, on the disk and in the show. It glides through slips and changes of buffer. |
 | [foreign-pace-and-offsets](foreign-pace-and-offsets.md) | A sender is silent until its pace is proved, and its own announcement outranks its route's offset. |
 | [others-sdp-and-sap](others-sdp-and-sap.md) | Where real gear makes us part from the RFCs. |
 | [foreign-streams](foreign-streams.md) | They are recut into our packets before the merge, and slip rather than being resampled. |

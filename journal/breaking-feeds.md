@@ -1,6 +1,6 @@
 # Breaking feeds
 
-Model-labelled: a test of [feeds from another clock](feeds-from-another-clock.md), by a tester who wrote none of it, on the build of `7d86d059`. The first find's alarm has since been added, with a test, and the manual corrected for the last. The others are open, with no test.
+Model-labelled: a test of [feeds from another clock](feeds-from-another-clock.md), by a tester who wrote none of it, on the build of `7d86d059`. All seven finds [have since been mended](binding-a-feed.md).
 
 **Method.** The `Plant` of `tests/blackbox/guests.py`: installed nodes in namespaces, on the fake clock, at a latency of 100 ms. A script on the guest (10.1.0.99 and 10.2.0.99) is *the truck*.
 It sends sines of 997 and 401 Hz, 40 ppm fast, in L24 packets of 1 ms, to 239.69.0.1:5004 and 239.69.1.1:5004. Each 5 ms of the amplifier's `--listen` file was classed as a known sine, silence or neither.
