@@ -43,3 +43,13 @@ A replay was any packet whose timestamp went back by under 6 s. Now its SSRC mus
 
 The first patch of a stream that claims PTP cannot be refused: nobody has heard the stream, and 40 ppm takes over a minute to show. Once a receiver measures a drift, later patches are refused, and so is one of a feed that the show takes in.
 **Wrong guess:** that this receiver should be `locked`. With software stamps it never is, so a bound of 100 µs is asked instead.
+
+## What a show with no feed pays
+
+Callgrind counted a simulated club for 6 s from power-up, and `git blame` gave each line that the feeds' commits wrote or changed. Those lines ran 5.1 million of the 1,432 million instructions in `src/`, or 0.36%.
+Most are old lines that gained a test for a feed, so their former work is counted too. Functions of feeds ran 54,000. This is a profile and no comparison of two builds, so it does not see a change of inlining or of cache misses.
+
+## Nights
+
+Of 100 nights with `--mixed --feeds` from seed 800,000,000, none was wrong or late on the feed. Two were wrong on other streams, 800000055 and 800000058, and fail in the same way without these changes.
+The swarm's guest is alone, so the second sender is tested only in the engine and on installed nodes.
