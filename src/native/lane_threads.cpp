@@ -9,8 +9,8 @@ namespace {
 
 /// The lanes have half of the cores each. Devices that share a machine do not all give the same half to their first.
 std::vector<os::Core> cores_of_lane(std::size_t lane, const std::vector<os::Core>& all) {
-  if (all.size() < 2) return all;
   std::vector<os::Core> half = all;
+  if (half.size() < 2) return half;
   const auto middle = half.begin() + std::ssize(half) / 2;
   (lane + getpid()) % 2 == 0 ? half.erase(middle, half.end()) : half.erase(half.begin(), middle);
   return half;
