@@ -85,6 +85,7 @@ def test_the_openapi_file_describes_every_endpoint_and_each_answers_as_it_says(p
     assert api.send("POST", "/labels?wait_ms=10000", {"labels": [{"name": "absent", "number": 1, "text": "a"}]}).status == 422
     assert api.send("PUT", "/streams/keys?wait_ms=10000", {"from": "box"}).status == 422
     assert api.send("DELETE", "/streams/absent?wait_ms=10000").status == 422
+    assert api.send("PUT", "/streams/keys/sender?wait_ms=10000", {"red": "10.1.0.99"}).status == 422
     for source, target in (("/sheet", "/sheet"), ("/backup", "/restore")):
         saved = {"text": api.send("GET", source).body.decode()}
         assert api.send("POST", target + "/preview", saved).json["changes"] == []
