@@ -148,12 +148,18 @@ struct Phase {
     std::ranges::sort(delays);
     const auto delay = [&](std::size_t percent) { return delays.empty() ? 0 : delays[delays.size() * percent / 100]; };
     std::printf("delay %.3f low %.3f high %.3f tenths %zu broken %zu breaks %zu bad_ms %zu\n", delay(50), delay(5),
-                delay(95), tenths, tenths - delays.size(), breaks, bad_ms);
+                delay(95), tenths, tenths - delays.size(), breaks.size(), bad_ms);
+    for (const Break& it : breaks) std::printf("break %.3f %zu\n", it.start, it.bad_ms);
   }
+
+  struct Break {
+    double start = 0;  ///< in seconds from the first phase's
+    std::size_t bad_ms = 0;
+  };
 
   std::vector<double> delays;  ///< in milliseconds, of each tenth that was whole
   std::size_t tenths = 0;
-  std::size_t breaks = 0;
+  std::vector<Break> breaks;
   std::size_t bad_ms = 0;  ///< that had a click, or were silent
 };
 
@@ -166,7 +172,10 @@ class Sink {
         seconds_(seconds),
         channels_(client.channels()),
         phases_(phases) {
-    for (Phase& phase : phases_) phase.delays.reserve(static_cast<std::size_t>(seconds) * 20);
+    for (Phase& phase : phases_) {
+      phase.delays.reserve(static_cast<std::size_t>(seconds) * 20);
+      phase.breaks.reserve(static_cast<std::size_t>(seconds) * 1000 / kBetweenBreaks);
+    }
   }
 
   void process(jack_nframes_t frames) {
@@ -218,7 +227,8 @@ class Sink {
     is_broken_ |= is_bad;
     if (Phase* phase = is_bad ? phase_now() : nullptr) {
       ++phase->bad_ms;
-      phase->breaks += good_ms_ >= kBetweenBreaks ? 1 : 0;
+      if (good_ms_ >= kBetweenBreaks || phase->breaks.empty()) phase->breaks.push_back({.start = now() - start_});
+      ++phase->breaks.back().bad_ms;
     }
     good_ms_ = is_bad ? 0 : good_ms_ + 1;
   }
