@@ -39,7 +39,7 @@ Resampler::Resampler(double from_rate, double to_rate)
   // Neighbouring outputs share the rows of a vector, though their taps are up to this much more than one sample apart.
   const auto most_spread = kMostLanes * static_cast<std::size_t>(std::ceil(from_rate / to_rate) + 1);
   filter_.coefficients.resize(taps_ + most_spread);
-  window_.resize(kLeadingZeros + taps_ + kMostIn + kMostLanes + filter_.coefficients.size());
+  windows_.fill(std::vector<float>(kLeadingZeros + taps_ + kMostIn + kMostLanes + filter_.coefficients.size()));
   const double cutoff = std::min(1.0, to_rate / from_rate);
   const auto half = static_cast<double>(lookahead());
   const double peak = std::cyl_bessel_i(0, kKaiserBeta);
@@ -124,21 +124,42 @@ bool Resampler::interpolate_together() {
   return true;
 }
 
-void Resampler::run(History& history, const float* in, float* out) {
-  const auto begin = window_.begin() + kLeadingZeros;
-  const auto end = std::copy_n(in, pass_.read, std::ranges::copy(history, begin).out);
+/// False if the channel needs no filter, and has been given its outputs.
+bool Resampler::load(const Channel& channel, std::vector<float>& window) const {
+  History& history = *channel.history;
+  const auto begin = window.begin() + kLeadingZeros;
+  const auto end = std::copy_n(channel.in, pass_.read, std::ranges::copy(history, begin).out);
   std::copy(end - std::ssize(history), end, history.begin());
   if (is_copy_) {
-    std::copy_n(&window_[places_[0].before], pass_.written, out);
-  } else if (std::all_of(begin, end, [](float sample) { return sample == 0; })) {
-    std::fill_n(out, pass_.written, 0.0F);
-  } else {
-    // Another channel may have left a NaN here, which a coefficient of zero would not remove.
-    std::fill_n(end, filter_.rows - 2 * lookahead(), 0.0F);
-    std::array<float, kMostOut> filtered;
-    filter_.run(window_.data(), filtered.data());
-    std::copy_n(filtered.begin(), pass_.written, out);
+    std::copy_n(&window[places_[0].before], pass_.written, channel.out);
+    return false;
   }
+  if (std::all_of(begin, end, [](float sample) { return sample == 0; })) {
+    std::fill_n(channel.out, pass_.written, 0.0F);
+    return false;
+  }
+  // Another channel may have left a NaN here, which a coefficient of zero would not remove.
+  std::fill_n(end, filter_.rows - 2 * lookahead(), 0.0F);
+  return true;
+}
+
+void Resampler::run(std::span<const Channel> channels) {
+  CORVANE_ASSERT(channels.size() <= kMostTogether);
+  std::array<float*, kMostTogether> outs{};
+  std::size_t loaded = 0;
+  for (const Channel& channel : channels) {
+    if (load(channel, windows_[loaded])) outs[loaded++] = channel.out;
+  }
+  if (loaded == 0) return;
+  // The filter writes whole vectors, for which only the longest pass has room.
+  const bool has_room = pass_.written == kMostOut;
+  std::array<std::array<float, kMostOut>, kMostTogether> spare;
+  const auto to_filter = [&](std::size_t each) {
+    return Filter::Channel{windows_[each].data(), has_room ? outs[each] : spare[each].data()};
+  };
+  filter_.run(to_filter(0), to_filter(loaded - 1));
+  for (std::size_t each = 0; each < loaded && !has_room; ++each)
+    std::copy_n(spare[each].begin(), pass_.written, outs[each]);
 }
 
 }  // namespace corvane::media

@@ -16,9 +16,16 @@ class Resampler {
  public:
   static constexpr std::size_t kMostIn = 256;                    ///< samples that one pass reads
   static constexpr std::size_t kMostOut = Filter::kMostOutputs;  ///< and writes
+  static constexpr std::size_t kMostTogether = 2;                ///< channels in one run()
 
   /// One channel's last samples.
   using History = std::vector<float>;
+
+  struct Channel {
+    History* history = nullptr;
+    const float* in = nullptr;
+    float* out = nullptr;
+  };
 
   struct Pass {
     std::size_t read = 0;
@@ -44,8 +51,10 @@ class Resampler {
   /// Prepares a pass whose outputs are `step` input samples apart. It ends when either side has run out.
   Pass plan(double step, std::size_t available, std::size_t wanted);
 
-  /// Runs that pass on one channel. Silence is not filtered, and outputs that all fall on inputs are exact copies.
-  void run(History& history, const float* in, float* out);
+  /// Runs that pass on some channels, which is quicker than one by one and gives the same samples. Silence is not
+  /// filtered, and outputs that all fall on inputs are exact copies.
+  void run(std::span<const Channel> channels);
+  void run(History& history, const float* in, float* out) { run(std::array{Channel{&history, in, out}}); }
 
  private:
   /// Where an output is, among the samples of the window.
@@ -54,6 +63,7 @@ class Resampler {
     double fraction = 0;
   };
 
+  bool load(const Channel& channel, std::vector<float>& window) const;
   void prepare_filter();
   double phase_of(std::size_t output) const;
   const float* rows_from(double phase) const;
@@ -62,9 +72,9 @@ class Resampler {
   bool has_equal_rates_ = false;
   bool is_short_ = false;
   std::size_t taps_ = 0;
-  std::vector<float> table_;   ///< a row of taps for each phase
-  std::vector<float> row_;     ///< the taps of one output
-  std::vector<float> window_;  ///< zeros, one channel's history, and then its input
+  std::vector<float> table_;                               ///< a row of taps for each phase
+  std::vector<float> row_;                                 ///< the taps of one output
+  std::array<std::vector<float>, kMostTogether> windows_;  ///< zeros, a channel's history, and then its input
   std::array<Place, kMostOut> places_{};
   Filter filter_;
   Pass pass_;

@@ -18,72 +18,86 @@ constexpr hn::CappedTag<std::uint32_t, kMostLanes> kWords;
 constexpr hn::CappedTag<std::int32_t, kMostLanes> kIntegers;
 constexpr float kFullScale = 1 << 23;
 
-// Where each output's taps begin one sample after the last one's, the samples that a vector needs for one row are those
-// that the vector before it needs a vector's length of rows later. Such loads are not aligned, and bound the speed.
-HWY_INLINE void filter_evenly(const float* window, const Filter& filter, std::size_t first, float* out) {
+using Floats = hn::Vec<decltype(kFloats)>;
+
+HWY_INLINE void store_four(Floats first, Floats second, Floats third, Floats fourth, float* out) {
   const std::size_t lanes = hn::Lanes(kFloats);
-  auto sum0 = hn::Zero(kFloats);
-  auto sum1 = sum0;
-  auto sum2 = sum0;
-  auto sum3 = sum0;
+  hn::StoreU(first, kFloats, out);
+  hn::StoreU(second, kFloats, out + lanes);
+  hn::StoreU(third, kFloats, out + 2 * lanes);
+  hn::StoreU(fourth, kFloats, out + 3 * lanes);
+}
+
+// Where each output's taps begin one sample after the last one's, the samples that a vector needs for one row are those
+// that the vector before it needs a vector's length of rows later. Loads bound the speed, so two channels share those
+// of the coefficients. Their eight sums also keep two multipliers busy.
+HWY_INLINE void filter_evenly(Filter::Channel left, Filter::Channel right, const Filter& filter, std::size_t first) {
+  const std::size_t lanes = hn::Lanes(kFloats);
+  const Floats zero = hn::Zero(kFloats);
+  Floats left_sum0 = zero, left_sum1 = zero, left_sum2 = zero, left_sum3 = zero;
+  Floats right_sum0 = zero, right_sum1 = zero, right_sum2 = zero, right_sum3 = zero;
+  const auto load = [lanes](Filter::Channel channel, std::size_t row, std::size_t vector)
+                        HWY_ATTR { return hn::LoadU(kFloats, channel.window + row + vector * lanes); };
   for (std::size_t shift = 0; shift < std::min(lanes, filter.rows); ++shift) {
-    auto in0 = hn::LoadU(kFloats, window + shift);
-    auto in1 = hn::LoadU(kFloats, window + shift + lanes);
-    auto in2 = hn::LoadU(kFloats, window + shift + 2 * lanes);
+    Floats left0 = load(left, shift, 0), left1 = load(left, shift, 1), left2 = load(left, shift, 2);
+    Floats right0 = load(right, shift, 0), right1 = load(right, shift, 1), right2 = load(right, shift, 2);
+#pragma GCC unroll 3  // which spares the moves between registers
     for (std::size_t row = shift; row < filter.rows; row += lanes) {
-      const auto in3 = hn::LoadU(kFloats, window + row + 3 * lanes);
-      const float* const by = &filter.coefficients[row].by_output[first];
-      sum0 = hn::MulAdd(in0, hn::Load(kFloats, by), sum0);
-      sum1 = hn::MulAdd(in1, hn::Load(kFloats, by + lanes), sum1);
-      sum2 = hn::MulAdd(in2, hn::Load(kFloats, by + 2 * lanes), sum2);
-      sum3 = hn::MulAdd(in3, hn::Load(kFloats, by + 3 * lanes), sum3);
-      in0 = in1;
-      in1 = in2;
-      in2 = in3;
+      const auto add = [&](std::size_t vector, Floats of_left, Floats of_right, Floats& left_sum,
+                           Floats& right_sum) HWY_ATTR {
+        const Floats by = hn::Load(kFloats, &filter.coefficients[row].by_output[first + vector * lanes]);
+        left_sum = hn::MulAdd(of_left, by, left_sum);
+        right_sum = hn::MulAdd(of_right, by, right_sum);
+      };
+      add(0, left0, right0, left_sum0, right_sum0);
+      add(1, left0 = left1, right0 = right1, left_sum1, right_sum1);
+      add(2, left1 = left2, right1 = right2, left_sum2, right_sum2);
+      add(3, left2 = load(left, row, 3), right2 = load(right, row, 3), left_sum3, right_sum3);
     }
   }
-  hn::StoreU(sum0, kFloats, out + first);
-  hn::StoreU(sum1, kFloats, out + first + lanes);
-  hn::StoreU(sum2, kFloats, out + first + 2 * lanes);
-  hn::StoreU(sum3, kFloats, out + first + 3 * lanes);
+  store_four(left_sum0, left_sum1, left_sum2, left_sum3, left.out + first);
+  store_four(right_sum0, right_sum1, right_sum2, right_sum3, right.out + first);
+}
+
+using Starts = std::array<std::size_t, 4>;
+
+HWY_INLINE void filter_unevenly(Filter::Channel channel, const Starts& starts, const Filter& filter,
+                                std::size_t first) {
+  const std::size_t lanes = hn::Lanes(kFloats);
+  const Floats zero = hn::Zero(kFloats);
+  Floats sum0 = zero, sum1 = zero, sum2 = zero, sum3 = zero;
+  for (std::size_t row = 0; row < filter.rows; ++row) {
+    const float* const by = &filter.coefficients[row].by_output[first];
+    const float* const in = channel.window + row;
+    sum0 = hn::MulAdd(hn::LoadU(kFloats, in + starts[0]), hn::Load(kFloats, by), sum0);
+    sum1 = hn::MulAdd(hn::LoadU(kFloats, in + starts[1]), hn::Load(kFloats, by + lanes), sum1);
+    sum2 = hn::MulAdd(hn::LoadU(kFloats, in + starts[2]), hn::Load(kFloats, by + 2 * lanes), sum2);
+    sum3 = hn::MulAdd(hn::LoadU(kFloats, in + starts[3]), hn::Load(kFloats, by + 3 * lanes), sum3);
+  }
+  store_four(sum0, sum1, sum2, sum3, channel.out + first);
 }
 
 // Each lane is an output, so no sum runs across a vector. Four vectors at a time hide the latency of the additions.
-void filter_vectors(const float* window, const Filter& filter, float* out) {
+void filter_vectors(Filter::Channel left, Filter::Channel right, const Filter& filter) {
   const std::size_t lanes = hn::Lanes(kFloats);
   for (std::size_t first = 0; first < filter.outputs; first += 4 * lanes) {
-    const auto start = [&](std::size_t output) {
-      return window + filter.starts[output / kMostLanes] + output % kMostLanes;
+    const auto start = [&](std::size_t vector) {
+      const std::size_t output = first + vector * lanes;
+      return filter.starts[output / kMostLanes] + output % kMostLanes;
     };
-    const float* const in0 = start(first);
-    const float* const in1 = start(first + lanes);
-    const float* const in2 = start(first + 2 * lanes);
-    const float* const in3 = start(first + 3 * lanes);
-    if (in1 == in0 + lanes && in2 == in1 + lanes && in3 == in2 + lanes) {
-      filter_evenly(in0, filter, first, out);
+    const Starts starts{start(0), start(1), start(2), start(3)};
+    if (starts[1] == starts[0] + lanes && starts[2] == starts[1] + lanes && starts[3] == starts[2] + lanes) {
+      filter_evenly({left.window + starts[0], left.out}, {right.window + starts[0], right.out}, filter, first);
       continue;
     }
-    auto sum0 = hn::Zero(kFloats);
-    auto sum1 = sum0;
-    auto sum2 = sum0;
-    auto sum3 = sum0;
-    for (std::size_t row = 0; row < filter.rows; ++row) {
-      const float* const by = &filter.coefficients[row].by_output[first];
-      sum0 = hn::MulAdd(hn::LoadU(kFloats, in0 + row), hn::Load(kFloats, by), sum0);
-      sum1 = hn::MulAdd(hn::LoadU(kFloats, in1 + row), hn::Load(kFloats, by + lanes), sum1);
-      sum2 = hn::MulAdd(hn::LoadU(kFloats, in2 + row), hn::Load(kFloats, by + 2 * lanes), sum2);
-      sum3 = hn::MulAdd(hn::LoadU(kFloats, in3 + row), hn::Load(kFloats, by + 3 * lanes), sum3);
-    }
-    hn::StoreU(sum0, kFloats, out + first);
-    hn::StoreU(sum1, kFloats, out + first + lanes);
-    hn::StoreU(sum2, kFloats, out + first + 2 * lanes);
-    hn::StoreU(sum3, kFloats, out + first + 3 * lanes);
+    filter_unevenly(left, starts, filter, first);
+    if (right.out != left.out) filter_unevenly(right, starts, filter, first);
   }
 }
 
 /// Lagrange's cubic through four points, at `x` after the second.
 template <class Point>
-HWY_INLINE auto cubic(hn::Vec<decltype(kFloats)> x, const Point& point) {
+HWY_INLINE auto cubic(Floats x, const Point& point) {
   const auto one = hn::Set(kFloats, 1);
   const auto inner = hn::Mul(hn::Mul(x, hn::Sub(x, one)), hn::Set(kFloats, 1.0F / 6));
   const auto outer = hn::Mul(hn::Mul(hn::Add(x, one), hn::Sub(x, hn::Add(one, one))), hn::Set(kFloats, 0.5F));
@@ -139,7 +153,7 @@ HWY_EXPORT(interpolate_taps);
 HWY_EXPORT(vectors_to_levels);
 HWY_EXPORT(vectors_to_samples);
 
-void Filter::run(const float* window, float* out) const { HWY_DYNAMIC_DISPATCH(filter_vectors)(window, *this, out); }
+void Filter::run(Channel left, Channel right) const { HWY_DYNAMIC_DISPATCH(filter_vectors)(left, right, *this); }
 
 void Filter::interpolate(const float* table, const Row& places) {
   HWY_DYNAMIC_DISPATCH(interpolate_outputs)(table, places, *this);

@@ -20,9 +20,14 @@ struct Filter {
     std::array<float, kMostOutputs> by_output{};
   };
 
+  struct Channel {
+    const float* window = nullptr;
+    float* out = nullptr;
+  };
+
   /// Output n is the sum of coefficients[row].by_output[n] * window[starts[n / kMostLanes] + n % kMostLanes + row].
-  /// It may work out all kMostOutputs.
-  void run(const float* window, float* out) const;
+  /// It may work out all kMostOutputs. Two channels take little longer than one, which is given twice.
+  void run(Channel left, Channel right) const;
 
   /// Sets all the coefficients. Each output's lie on the cubics through four rows of a table, which follow each other
   /// and are each `rows` long, at its place after the second.

@@ -1,8 +1,11 @@
 #include "native/card_bridge.hpp"
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 #include <limits>
 #include <utility>
+
+#include "base/prefetch.hpp"
 
 namespace corvane::native {
 namespace {
@@ -28,9 +31,9 @@ constexpr std::size_t kChannelsAhead = 4;
 /// A lane sends the first stream of a larger card while the rest are recorded.
 constexpr std::size_t kFirstInputs = 64;
 
-void prefetch(const float* samples, std::size_t count) {
-  for (std::size_t at = 0; at < count; at += 16) __builtin_prefetch(samples + at);
-}
+constexpr std::size_t kTogether = media::Resampler::kMostTogether;
+static_assert(kFirstInputs % kTogether == 0);
+using Together = boost::container::static_vector<media::Resampler::Channel, kTogether>;
 
 }  // namespace
 
@@ -152,19 +155,25 @@ void CardBridge::record(std::span<const float* const> in, std::size_t frames, Wa
   for (std::size_t channel = 0; channel < in.size(); ++channel) inputs_.join(channel, starts_);
   const double step = (static_cast<double>(frames) - from_card_.position()) /
                       (static_cast<double>(pace_.position() - recorded_until_) + pace_.fraction());
-  std::array<float, media::Resampler::kMostOut> samples{};
+  std::array<std::array<float, media::Resampler::kMostOut>, kTogether> samples{};
   std::array<std::uint32_t, media::Resampler::kMostOut> levels{};
   for (std::size_t done = 0; done < frames;) {
     const media::Resampler::Pass pass = from_card_.plan(step, frames - done, media::Resampler::kMostOut);
-    for (std::size_t channel = 0; channel < in.size(); ++channel) {
-      if (const std::size_t later = channel + kChannelsAhead; later < in.size()) {
-        inputs_.ring(later).prefetch_to_write(recorded_until_ - inputs_.delay_in_use(later), pass.written);
-        prefetch(in[later] + done, pass.read);
+    for (std::size_t first = 0; first < in.size(); first += kTogether) {
+      Together together;
+      for (std::size_t channel = first; channel < std::min(first + kTogether, in.size()); ++channel) {
+        if (const std::size_t later = channel + kChannelsAhead; later < in.size()) {
+          inputs_.ring(later).prefetch_to_write(recorded_until_ - inputs_.delay_in_use(later), pass.written);
+          prefetch(in[later] + done, pass.read * sizeof(float));
+        }
+        together.push_back({&inputs_.own(channel).history, in[channel] + done, samples[channel - first].data()});
       }
-      from_card_.run(inputs_.own(channel).history, in[channel] + done, samples.data());
-      media::to_levels(samples.data(), levels.data(), pass.written);
-      deliver(channel, recorded_until_ - inputs_.delay_in_use(channel), std::span(levels).first(pass.written));
-      if (channel == kFirstInputs && done + pass.read == frames && for_inputs != nullptr) for_inputs->raise();
+      from_card_.run({together.data(), together.size()});
+      for (std::size_t channel = first; channel < first + together.size(); ++channel) {
+        media::to_levels(samples[channel - first].data(), levels.data(), pass.written);
+        deliver(channel, recorded_until_ - inputs_.delay_in_use(channel), std::span(levels).first(pass.written));
+      }
+      if (first == kFirstInputs && done + pass.read == frames && for_inputs != nullptr) for_inputs->raise();
     }
     recorded_until_.n += static_cast<std::int64_t>(pass.written);
     done += pass.read;
@@ -193,7 +202,8 @@ void CardBridge::play(std::span<float* const> out, std::size_t frames) {
       (static_cast<double>(pace_.position().n - taken_until_) + pace_.fraction() - to_card_.position()) /
       static_cast<double>(frames);
   std::array<std::int32_t, media::Resampler::kMostIn> levels{};
-  std::array<float, media::Resampler::kMostIn> samples{};
+  std::array<std::array<float, media::Resampler::kMostIn>, kTogether> samples{};
+  Together together;
   for (std::size_t done = 0; done < frames;) {
     const media::Resampler::Pass pass = to_card_.plan(step, media::Resampler::kMostIn, frames - done);
     // The horizon moves before the rings are read: see publish_outputs().
@@ -201,20 +211,23 @@ void CardBridge::play(std::span<float* const> out, std::size_t frames) {
     for (std::size_t channel = 0; channel < out.size(); ++channel) {
       if (const std::size_t later = channel + kChannelsAhead; later < out.size()) {
         outputs_.ring(later).prefetch_to_write({first + output_delay(later)}, pass.read);
-        prefetch(out[later] + done, pass.written);
+        prefetch(out[later] + done, pass.written * sizeof(float));
       }
       CardChannels::Own& output = outputs_.own(channel);
-      const std::span taken = std::span(samples).first(pass.read);
+      const std::span taken = std::span(samples[together.size()]).first(pass.read);
       const std::int64_t from = first + output_delay(channel);
       const std::int64_t next = from + std::ssize(taken);
       outputs_.ring(channel).take({from}, std::span(levels).first(pass.read));
-      media::to_samples(levels.data(), samples.data(), pass.read);
+      media::to_samples(levels.data(), taken.data(), pass.read);
       levels_.update(channel, output.level);
       output.level.stage.process(taken);
       // After the stage, which adds any tone.
       for (std::int64_t each = std::max(from, muted_from); each < std::min(next, muted_until); ++each)
         taken[each - from] = 0;
-      to_card_.run(output.history, samples.data(), out[channel] + done);
+      together.push_back({&output.history, taken.data(), out[channel] + done});
+      if (together.size() < kTogether && channel + 1 < out.size()) continue;
+      to_card_.run({together.data(), together.size()});
+      together.clear();
     }
     done += pass.written;
   }

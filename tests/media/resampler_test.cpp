@@ -6,6 +6,7 @@
 #include <cmath>
 #include <numbers>
 
+#include "base/random.hpp"
 #include "media/each_processor.hpp"
 
 namespace corvane::media {
@@ -58,6 +59,33 @@ TEST(AChannelThatIsNotANumber, LeavesTheNextChannelAlone) {
       for (std::size_t n = 0; channel == 1 && n < pass.written; ++n) ASSERT_FALSE(std::isnan(out[n]));
     }
   }
+}
+
+TEST(TwoChannelsTogether, GetTheSamplesThatEachWouldAloneAndNoMore) {
+  for_each_processor([] {
+    for (const double rate : {48'000, 44'100}) {
+      Random random(1);
+      Resampler resampler(rate, 48'000);
+      std::array alone{resampler.new_history(), resampler.new_history()};
+      std::array together = alone;
+      for (std::size_t passes = 0; passes < 400; ++passes) {
+        const Resampler::Pass pass = resampler.plan(rate / 48'000 * 1.00002, 80, passes % 2 == 0 ? 64 : passes % 64);
+        std::array<std::array<float, 80>, 2> in{};
+        std::array<std::array<float, 80>, 2> expected{};
+        for (std::array<float, 80>& samples : expected) samples.fill(9);
+        auto out = expected;
+        for (const std::size_t channel : {0, 1}) {
+          const bool is_silent = (passes / 20 >> channel & 1) != 0;
+          for (float& sample : in[channel]) sample = is_silent ? 0 : static_cast<float>(random.uniform(-1, 1));
+          resampler.run(alone[channel], in[channel].data(), expected[channel].data());
+        }
+        resampler.run(std::array{Resampler::Channel{&together[0], in[0].data(), out[0].data()},
+                                 Resampler::Channel{&together[1], in[1].data(), out[1].data()}});
+        ASSERT_EQ(out, expected) << passes;
+        ASSERT_EQ(out[1][pass.written], 9) << passes;
+      }
+    }
+  });
 }
 
 TEST(Ultrasound, DoesNotFoldIntoTheAudibleBand) {

@@ -20,18 +20,21 @@ TEST(AFilter, GivesThePlainSumForEachOutput) {
   for_each_processor([] {
     Random random(1);
     for (std::size_t outputs = 1; outputs <= Filter::kMostOutputs; ++outputs) {
-      const std::vector<float> window = noise(400, random);
+      const std::array windows{noise(400, random), noise(400, random)};
       Filter filter{std::vector<Filter::Row>(100), 1 + random.below(100), outputs};
       for (std::size_t& start : filter.starts) start = random.below(280);
       if (outputs % 2 == 0) filter.starts = {filter.rows, filter.rows + 16, filter.rows + 32, filter.rows + 48};
       for (Filter::Row& row : filter.coefficients) std::ranges::copy(noise(64, random), row.by_output.begin());
-      std::array<float, Filter::kMostOutputs> out{};
-      filter.run(window.data(), out.data());
-      for (std::size_t n = 0; n < outputs; ++n) {
-        double sum = 0;
-        for (std::size_t row = 0; row < filter.rows; ++row)
-          sum += double{filter.coefficients[row].by_output[n]} * window[filter.starts[n / 16] + n % 16 + row];
-        ASSERT_NEAR(out[n], sum, 1e-5);
+      std::array<std::array<float, Filter::kMostOutputs>, 2> outs{};
+      filter.run({windows[0].data(), outs[0].data()}, {windows[1].data(), outs[1].data()});
+      for (const std::size_t channel : {0, 1}) {
+        const std::vector<float>& window = windows[channel];
+        for (std::size_t n = 0; n < outputs; ++n) {
+          double sum = 0;
+          for (std::size_t row = 0; row < filter.rows; ++row)
+            sum += double{filter.coefficients[row].by_output[n]} * window[filter.starts[n / 16] + n % 16 + row];
+          ASSERT_NEAR(outs[channel][n], sum, 1e-5);
+        }
       }
     }
   });

@@ -86,6 +86,32 @@ TEST(ACardThatDrifts, AnOutputThatIsAddedLaterIsLevelWithTheFirst) {
   EXPECT_EQ(bridge.jumps(), 0);
 }
 
+TEST(ACardThatDrifts, KeepsEachOfAnOddNumberOfChannelsToItselfThoughOneIsSilent) {
+  constexpr std::size_t kChannels = 7;
+  const auto level_of = [](std::size_t channel) { return (static_cast<std::int32_t>(channel) - 2) << 20; };
+  CardBridge bridge(48'000, kPeriod, kChannels, kChannels);
+  std::array<std::array<float, kPeriod>, kChannels> in{};
+  std::array<std::array<float, kPeriod>, kChannels> out{};
+  std::vector<const float*> ins;
+  std::vector<float*> outs;
+  const media::SampleTime first = media::sample_at(kStart);
+  for (std::size_t channel = 0; channel < kChannels; ++channel) {
+    in[channel].fill(static_cast<float>(level_of(channel)) / (1 << 23));
+    ins.push_back(in[channel].data());
+    outs.push_back(out[channel].data());
+    for (std::int64_t n = 0; n < 60'000; ++n) bridge.output(channel).put(first + n, level_of(channel));
+  }
+  for (std::size_t period = 0; period < 200; ++period) {
+    bridge.exchange(TrueTime{} + from_seconds(static_cast<double>(period * kPeriod) / 48'000 * 1.0001),
+                    kStart - ShowTime{}, kPeriod, ins, outs);
+  }
+  for (std::size_t channel = 0; channel < kChannels; ++channel) {
+    for (const float sample : out[channel]) ASSERT_NEAR(sample, in[channel][0], 1e-5) << channel;
+    for (std::int64_t n = 50'000; n < 50'500; ++n)
+      ASSERT_NEAR(bridge.captured(channel, first + n).value_or(1 << 24), level_of(channel), 100) << channel;
+  }
+}
+
 TEST(ACardThatDrifts, PassesAToneWithoutAClickLongAfterItsSlackWouldHaveRunOut) {
   for (const auto& [rate, ppm] : {std::pair{48'000.0, 300.0}, {44'100.0, -300.0}}) {
     Card card(rate, ppm);
