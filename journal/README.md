@@ -183,6 +183,7 @@ Each bug has a page in [bugs/](bugs/README.md). [detailed-rules/](detailed-rules
 | [audit-show-edits](audit-show-edits.md) | An outside reader checked live edits, spares and armed changes under faults, from the clients' record and the sound. Two audits, fourteen findings, and what became of each. |
 | [short-way-to-the-card](short-way-to-the-card.md) | No library's resampler was both short and clean enough. Packets leave when the callback ends, and wake-ups are most of what remains. |
 | [packets-not-routes](packets-not-routes.md) | A stream's routes are handed over as one group, with each route's own path kept for cues and faults. Tags and the resampler use vectors. |
+| [one-device-alone](one-device-alone.md) | A device's targets with nothing else on the machine, and the cause of each miss. The resampler takes two channels at once. |
 | [wakes-and-bursts](wakes-and-bursts.md) | A card's period goes as one message, and a lane looks once before each. Where a device's time goes, beside its limits. |
 | [xruns-and-word-clock](xruns-and-word-clock.md) | A card jumps once, at its xrun, and slides the rest. One on word clock is trusted from the start, and looks no sample ahead. |
 | [sound-card-delay](sound-card-delay.md) | The latency runs from socket to socket. A late first period was taken for drift, and cost half a minute of alignment. |

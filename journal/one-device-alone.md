@@ -9,7 +9,7 @@ The first ran every row at `b3dfae41`. The second ran the stalls and the desk ag
 ## Stalls: the misses were the benchmark's
 
 `bench/sound-cards --breaks` now lists each break. With the machine to itself a trial had 20 to 22 xruns, of which it caused 20. It had had 33 to 93, and their bad sound was counted against the stalls.
-Each of 120 stalls broke the sound once. No product code changed for these rows.
+Of 120 stalls, two were followed within 0.12 s by a break of 2 ms that JackTrip did not have, which was not traced. No product code changed for these rows.
 
 | A stall of 5 ms | Bad ms: ours | JackTrip's | Why |
 |---|---|---|---|
@@ -70,7 +70,7 @@ The filter had four sums, each of which waits four cycles for its last addition,
 
 The runs marked "after" had the two changes that were then taken out.
 **The target was met in one run of three.** The change's 2.5 points are much less than the difference between runs of one build. Cost and xruns both rose with the time that the host withheld.
-The 461 gaps are packets of single routes, and come to under half a millisecond on one desk's outputs. They were not traced. A latency of 6 ms leaves the lanes about one, and a stall of a lane's core makes no xrun.
+The 461 gaps are packets of single routes, of which a desk plays 512 in each 125 µs. They were not traced. A latency of 6 ms leaves the lanes about one, and a stall of a lane's core makes no xrun.
 
 What is left is spread thinly. The next step would be to move a stream's whole period through the rings at once, in place of each packet.
 

@@ -1,7 +1,7 @@
 # A card's cost is wake-ups and trips through the kernel
 
 **Problem.** Four targets were missed: stereo at 2.2 times JackTrip's processor time, 64 channels at 0.92, a desk of 512 at 1.4 cores, and 1080p50 at 61 and 77% of a core.
-No real card was used for anything here. The results are in [the benchmarks](../docs/lab/benchmarks.md#one-device-against-its-peers).
+No real card was used for anything here. The results are in [the benchmarks](earlier-benchmarks.md#one-device-against-its-peers) of that time, and [later runs](one-device-alone.md) correct them.
 
 ## Where the time goes
 
