@@ -3,8 +3,9 @@
 import pytest
 from field_plant import SHOW, field_api, field_plant, switch_off  # noqa: F401
 from live import eventually, sleep
-from patching import add, playing
+from patching import add, playing, remove
 from test_console_handling import delays
+from test_successor_clients import is_open, should
 
 
 @pytest.mark.rig
@@ -21,3 +22,13 @@ def test_a_devices_new_delay_does_not_supersede_a_pending_patch(plant, api, tmp_
     reply = api.send("GET", "/requests/waits").json
     eventually(lambda: plant.route_to("wedge")["played"])
     assert reply["outcome"] == "acknowledged", reply
+
+
+@pytest.mark.rig
+@is_open
+def test_a_route_that_a_file_adds_has_the_delay_that_it_names_though_that_is_the_devices(api):
+    assert api.patch(add("keys", "wedge", delay_samples=240)).status == 200
+    assert api.patch(remove("wedge")).status == 200
+    later = SHOW.replace("route = [", 'route = [{ stream = "main", to = "wedge", delay_samples = 0 }, ')
+    assert api.send("PUT", "/show?wait_ms=20000", {"text": later}).status == 200
+    should(delays(api) == {1: 0, 2: 0}, delays(api))
