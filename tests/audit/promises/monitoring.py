@@ -65,7 +65,8 @@ class Monitoring:
         return None
 
     def judge_export(self, read):
-        routes = [{"receiver": each["to"], "first_channel": 1, "channels": 4, "standing": "acknowledged", **each}
+        """A route that gives no `channels` takes the rest of its stream."""
+        routes = [{"receiver": each["to"], "first_channel": 1, "channels": 5 - each.get("first_channel", 1), "standing": "acknowledged", **each}
                   for each in tomllib.loads(read["reply"]["text"]).get("route", [])]
         return self.answers.judge_listing(read | {"reply": {"routes": routes}}, whole=True)
 
