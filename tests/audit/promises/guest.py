@@ -1,6 +1,7 @@
-"""Other people's senders, for venue.py: `send MARK BYTES_IN_A_FRAME`, or `forge MARK RED_GROUP BLUE_GROUP`."""
+"""Other people's senders, for venue.py: `send MARK BYTES_IN_A_FRAME`, `forge MARK RED_GROUP BLUE_GROUP`, or `sine HERTZ FAST_PPM`."""
 import contextlib
 import itertools
+import math
 import os
 import select
 import socket
@@ -34,6 +35,17 @@ def send(legs, mark, width):
         send_both(legs, ["239.69.0.1", "239.70.0.1"], head + sound[n * 192 % LOOP * 3:][:192 * int(width)])
 
 
+def sine(legs, hertz, fast_ppm):
+    """A feed on a clock of its own."""
+    sound = b"".join(round(2**22 * math.sin(2 * math.pi * hertz * n / 48000)).to_bytes(3, "big", signed=True) for n in range(48000))
+    sequence, offset, ssrc = struct.unpack("III", os.urandom(12))
+    began = time.monotonic()
+    for n in itertools.count():
+        time.sleep(max(0, began + n / 250 / (1 + int(fast_ppm) / 1e6) - time.monotonic()))
+        head = struct.pack(">BBHII", 0x80, 96, (sequence + n) % 2**16, (offset + n * 192) % 2**32, ssrc)
+        send_both(legs, ["239.69.0.1", "239.70.0.1"], head + sound[n % 250 * 576:][:576])
+
+
 def forge(legs, mark, *groups):
     """Keeps 20 ms ahead of the last packet that it heard, under that packet's header."""
     ear = open_leg("blue")
@@ -51,4 +63,4 @@ def forge(legs, mark, *groups):
 
 
 if __name__ == "__main__":
-    {"send": send, "forge": forge}[sys.argv[1]]([open_leg("red"), open_leg("blue")], int(sys.argv[2]), *sys.argv[3:])
+    {"send": send, "forge": forge, "sine": sine}[sys.argv[1]]([open_leg("red"), open_leg("blue")], int(sys.argv[2]), *sys.argv[3:])

@@ -51,7 +51,7 @@ class Racks(Venue):
     def __init__(self, seed):
         super().__init__(seed)
         self.keys, self.program, self.lives, self.requests = seed % 2, CORVANE, collections.defaultdict(list), []
-        self.ticket, self.ids, self.broken, self.pool = "none", itertools.count(), [], concurrent.futures.ThreadPoolExecutor(9)
+        self.ticket, self.ids, self.broken, self.pool = "none", itertools.count(), [], concurrent.futures.ThreadPoolExecutor(16)
         self.seed, self.clients, self.unjudged, self.outcomes = seed, [], [], {"acknowledged"}
         self.etcd, self.options, self.ticketed = None, [], LOADED[:1]
         sh("mount -t tmpfs none /run; ip link set lo up")

@@ -27,7 +27,6 @@ from .venue import LEGS, now, sh
 
 MACHINES = {"red-hub": ["gm-1", "amp-1"], "blue-hub": ["gm-2", "laptop"], "house": ["control", "amp-2"], "stage": ["desk", "amp-3"]}
 HOSTS = {machine: f"10.9.0.{number}" for number, machine in enumerate(MACHINES, 1)}
-HOME = {node: machine for machine, nodes in MACHINES.items() for node in nodes}
 LENGTH, RECOVERY, MOST_APART_US = 90, 6, 100
 
 # `legs` carry nothing between machines from `begin` to `end`, and `machines` may be silent.
@@ -35,20 +34,26 @@ Outage = collections.namedtuple("Outage", "what begin end legs machines")
 
 
 class Servers(Racks):
+    machines, listened, recovery = MACHINES, AMPS, RECOVERY
+
     def __init__(self, seed):
         super().__init__(seed)
         self.outages, self.statuses = [], []
+        self.home = {node: machine for machine, nodes in self.machines.items() for node in nodes}
         self.services = {machine: [f"{machine}.{leg}" for leg in LEGS] + [f"{machine}.etcd"] * (machine != "stage") + nodes
-                         for machine, nodes in MACHINES.items()}
+                         for machine, nodes in self.machines.items()}
+
+    def show(self):
+        return show_text()
 
     def open(self):
         sh("ip link add name lan up type bridge; ip address add 10.9.0.250/24 dev lan")
         for machine, host in HOSTS.items():
             sh(f"ip netns add {machine}; ip link add name to-{machine} up master lan type veth peer name eth0 netns {machine};"
                f"ip -n {machine} address add {host}/24 dev eth0; ip -n {machine} link set eth0 up; ip -n {machine} link set lo up")
-        pathlib.Path("show.toml").write_text(show_text() + block("controller", name="laptop"))
+        pathlib.Path("show.toml").write_text(self.show() + block("controller", name="laptop"))
         pathlib.Path("machines.toml").write_text("".join(
-            block("machine", name=machine, host=HOSTS[machine], cores=2) + f"holds = {json.dumps(nodes)}\n" for machine, nodes in MACHINES.items()))
+            block("machine", name=machine, host=HOSTS[machine], cores=2) + f"holds = {json.dumps(nodes)}\n" for machine, nodes in self.machines.items()))
         corvane("deploy", "show.toml", "--machines", "machines.toml", "--out", "out", check=True)
         os.environ["SSL_CERT_FILE"], self.token = os.path.abspath("out/authority.crt"), pathlib.Path("out/tokens").read_text().split()[2]
         for machine in MACHINES:
@@ -59,12 +64,12 @@ class Servers(Racks):
 
     def start(self, *services):
         for service in services:
-            machine, _, part = service.partition(".") if "." in service else (HOME[service], "", "")
+            machine, _, part = service.partition(".") if "." in service else (self.home[service], "", "")
             life, disk = pathlib.Path(f"life-{service}-{len(self.lives[service])}").resolve(), pathlib.Path("disks", service).resolve()
             for folder in life, disk:
                 folder.mkdir(mode=0o700, parents=True, exist_ok=True)
             role = "controller" if service in CONTROLLERS else "grandmaster" if service.startswith("gm") else "device"
-            words = [CORVANE, role, "--config", f"nodes/{service}.toml", *["--listen", life] * (service in AMPS)]
+            words = [CORVANE, role, "--config", f"nodes/{service}.toml", *["--listen", life] * (service in self.listened)]
             words += ["--error-ppm", str(self.rng.randint(-20, 20))] * (role != "controller")
             if part in LEGS:
                 words = [CORVANE, "switch", "--machine", f"switches/{part}.toml", "--show", "show.toml", "--sockets", f"/run/{machine}-{part}"]
@@ -83,7 +88,7 @@ class Servers(Racks):
     def http(self, method, path, body=None, at=CONTROLLERS):
         found = 0, {}
         for name in random.sample(at, len(at)):
-            code, reply = exchange(f"https://{HOSTS[HOME[name]]}:8480", method, path, body, {"Authorization": f"Bearer {self.token}"})
+            code, reply = exchange(f"https://{HOSTS[self.home[name]]}:8480", method, path, body, {"Authorization": f"Bearer {self.token}"})
             if code not in (0, 307, 503):
                 return code, reply
             found = (code, reply) if "ticket" in reply or not found[0] else found
@@ -109,9 +114,12 @@ class Servers(Racks):
         elif how == "kill":
             for service in services:
                 self.running[service].wait()
-            self.start(*services)
+            self.revive(services)
         else:
             self.signal(signal.SIGCONT, services)
+
+    def revive(self, services):
+        self.start(*services)
 
     def expect_alive(self, services):
         for service in (each for each in services if self.running[each].poll() is not None):
@@ -141,13 +149,13 @@ class Servers(Racks):
         self.expect_alive(self.running)
 
     def may_be_silent(self, amp, times):
-        own = [each for each in self.outages if {HOME[amp], HOME["desk"]} & set(each.machines)]
-        return np.any([times < 0] + [(times > each.begin - LATENCY) & (times < each.end + RECOVERY) for each in own], axis=0)
+        own = [each for each in self.outages if {self.home[amp], self.home["desk"]} & set(each.machines)]
+        return np.any([times < 0] + [(times > each.begin - LATENCY) & (times < each.end + self.recovery) for each in own], axis=0)
 
     def judge_steady_outputs(self):
         """Output 1 is never patched, so it plays on through all but the loss of its own machine or its sender's."""
         grid, places = np.arange(self.began, self.ended, 0.001), {}
-        for amp in AMPS:
+        for amp in self.listened:
             places[amp], gaps, jumps = np.full(len(grid), np.nan), [], []
             for rows, sound in (each for folder in self.lives[amp] for each in self.recordings(folder)):
                 heard = sound[:rows[-1, 0], 0]
@@ -170,11 +178,11 @@ class Servers(Racks):
 
     def judge_claims(self):
         false = [each["body"]["id"] for each in self.requests for outage in self.outages
-                 if outage.legs and HOME[each["place"][0]] != HOME["desk"] and outage.begin < each["asked"] and each["answered"] < outage.end
+                 if outage.legs and self.home[each["place"][0]] != self.home["desk"] and outage.begin < each["asked"] and each["answered"] < outage.end
                  and each["words"][0][0] == "acknowledged"]
         self.expect("B14", not false, f"acknowledged with a hub down: {false}")
         locks = [(round(at, 2), each["name"], each["clock"]) for at, status in self.statuses for each in status.get("devices", ())
-                 if (each.get("clock") or {}).get("state") == "locked" and HOME[each["name"]] != HOME.get(each["clock"].get("grandmaster"))]
+                 if (each.get("clock") or {}).get("state") == "locked" and self.home[each["name"]] != self.home.get(each["clock"].get("grandmaster"))]
         self.expect("NL21", not locks, f"{len(self.statuses)} readings had {len(locks)} locks behind a trunk: {locks[:2]}")
 
 
