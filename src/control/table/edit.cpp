@@ -139,10 +139,10 @@ EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs) {
       continue;
     }
     if (edit.verb() == proto::Edit::SET) {
-      for (OutputState& output : std::span(outputs).subspan(span->first, span->count))
-        put_setting(output, static_cast<Setting>(edit.setting()), edit.value());
-      std::fill_n(result.adjusted.begin() + span->first, span->count, true);
-      result.settings |= 1U << edit.setting();
+      for (int index = span->first; index < span->end(); ++index) {
+        put_setting(outputs[index], static_cast<Setting>(edit.setting()), edit.value());
+        result.adjusted[index] |= 1U << edit.setting();
+      }
       continue;
     }
     run(edit, *span, is_recall, outputs);

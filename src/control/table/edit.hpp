@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "control/table/settings.hpp"
 #include "control/table/table.hpp"
 
 namespace corvane::control {
@@ -15,8 +16,7 @@ struct EditResult {
   std::vector<bool> sourced;     ///< the same, leaving out changes of delay
   std::string trouble{};         ///< for people: why the first edit that could not be carried out in full could not
   bool met_a_lock = false;       ///< that is why
-  std::vector<bool> adjusted{};  ///< for each output, whether an edit set any of its settings
-  std::uint32_t settings = 0;    ///< see proto::Receipt
+  std::vector<SettingBits> adjusted{};  ///< for each output, the settings that an edit set
   std::string left_out{};        ///< for people: the locked outputs that a recall would have changed
 };
 

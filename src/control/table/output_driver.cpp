@@ -382,10 +382,10 @@ void OutputDriver::note_ramp(std::size_t output, LocalTime now) {
 bool OutputDriver::has_reached(const proto::Receipt& receipt, LocalTime now) const {
   // A restore leaves a later mute as it is, and does not wait for that to end.
   const bool restores = has_set(receipt, Setting::restore_ends);
-  const bool set_mutes = has_set(receipt, Setting::mute) && !restores;
-  const bool set_gains = has_set(receipt, Setting::gain);
   const bool set_tones = has_set(receipt, Setting::tone);
   for (const proto::OutputRange& range : receipt.adjusted()) {
+    const bool set_mutes = has_set(receipt, Setting::mute, range) && !restores;
+    const bool set_gains = has_set(receipt, Setting::gain, range);
     const std::size_t end = std::min(std::size_t{range.first()} + range.count(), outputs_.size());
     for (std::size_t index = range.first(); index < end; ++index) {
       const Output& output = outputs_[index];

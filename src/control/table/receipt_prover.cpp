@@ -158,10 +158,10 @@ std::string waits_for(const Table& table, const Receipt& receipt, const Status& 
   for (const proto::OutputRange& range : receipt.adjusted()) {
     const std::size_t end = std::min(std::size_t{range.first()} + range.count(), outputs.size());
     for (std::size_t index = range.first(); index < end; ++index) {
-      const bool unmutes = has_set(receipt, Setting::mute) && setting_of(outputs[index], Setting::mute) == 0;
+      const bool unmutes = has_set(receipt, Setting::mute, range) && setting_of(outputs[index], Setting::mute) == 0;
       if (unmutes && std::ranges::count(status.held_mutes, index) > 0)
         return fmt::format("output {} has a later mute, which is not saved: mute or unmute it again", index + 1);
-      if (unmutes || has_set(receipt, Setting::gain))
+      if (unmutes || has_set(receipt, Setting::gain, range))
         reason.second =
             fmt::format("waiting for an old source to play out, or to hear from it on {}", name(silent_leg));
     }

@@ -1,6 +1,8 @@
 #include "control/table/settings.hpp"
 
 #include <algorithm>
+#include <functional>
+#include <numeric>
 
 #include "control/codec.hpp"
 
@@ -75,17 +77,30 @@ bool is_stopped_by_a_lock(const proto::Edit& edit) {
          edit.tone().length() > 0;
 }
 
+void list_settings(proto::Receipt& receipt, const std::vector<SettingBits>& adjusted) {
+  receipt.set_settings(std::reduce(adjusted.begin(), adjusted.end(), SettingBits{}, std::bit_or()));
+  receipt.clear_adjusted();
+  for (std::size_t first = 0, end = 0; first < adjusted.size(); first = end) {
+    while (end < adjusted.size() && adjusted[end] == adjusted[first]) ++end;
+    if (adjusted[first] == 0) continue;
+    proto::OutputRange& range = *receipt.add_adjusted();
+    range.set_first(first);
+    range.set_count(end - first);
+    if (adjusted[first] != receipt.settings()) range.set_settings(adjusted[first]);
+  }
+}
+
 bool has_changed_settings(const proto::Receipt& receipt, const Outputs& before, const Outputs& after) {
   for (const proto::OutputRange& range : receipt.adjusted()) {
     const std::size_t end = std::min(std::size_t{range.first()} + range.count(), before.size());
     for (std::size_t index = range.first(); index < end; ++index) {
       if (index >= after.size()) return true;
-      if (has_set(receipt, Setting::restore_mutes) && before[index].settings().is_restoring &&
+      if (has_set(receipt, Setting::restore_mutes, range) && before[index].settings().is_restoring &&
           setting_of(before[index], Setting::mute) > setting_of(after[index], Setting::mute))
         return true;
       for (std::size_t each = 0; each < kKeptSettings; ++each) {
         const auto setting = static_cast<Setting>(each);
-        if (has_set(receipt, setting) && setting_of(before[index], setting) != setting_of(after[index], setting))
+        if (has_set(receipt, setting, range) && setting_of(before[index], setting) != setting_of(after[index], setting))
           return true;
       }
     }

@@ -28,8 +28,16 @@ bool is_of_mutes(const Request& request);
 /// A lock guards what an output plays, and how. It stops neither a mute, nor a move between a route's two sources.
 bool is_stopped_by_a_lock(const proto::Edit& edit);
 
-inline bool has_set(const proto::Receipt& receipt, Setting setting) {
-  return (receipt.settings() >> static_cast<int>(setting) & 1) != 0;
+/// A bit for each Setting.
+using SettingBits = std::uint32_t;
+
+/// Notes in the receipt which settings its request set on each output.
+void list_settings(proto::Receipt& receipt, const std::vector<SettingBits>& adjusted);
+
+/// Whether the receipt's request set that on the outputs of `range`, one of its `adjusted`. With no range, on any.
+inline bool has_set(const proto::Receipt& receipt, Setting setting, const proto::OutputRange& range = {}) {
+  const SettingBits bits = range.settings() != 0 ? range.settings() : receipt.settings();
+  return (bits >> static_cast<int>(setting) & 1) != 0;
 }
 
 /// Whether both requests began or ended a tone on one output.

@@ -171,11 +171,10 @@ void fire(Table& table, proto::Cue cue, std::uint64_t rank, const Before& before
   list_outputs(receipt, result.set);
   if (!result.left_out.empty()) receipt.set_reason(result.left_out);
   if (lists_any(receipt, differences(own, table.outputs()))) supersede(receipt);
-  *receipt.mutable_adjusted() = ranges_of(result.adjusted);
-  receipt.set_settings(result.settings);
+  list_settings(receipt, result.adjusted);
   if (has_set(receipt, Setting::tone))
     supersede_pending(table, [&](const Receipt& it) { return share_a_tone(it, receipt); });
-  if (result.settings != 0 && has_changed_settings(receipt, own, table.outputs())) supersede(receipt);
+  if (has_changed_settings(receipt, own, table.outputs())) supersede(receipt);
   if (!result.trouble.empty()) supersede(receipt, result.trouble);
 }
 
@@ -556,7 +555,7 @@ std::vector<bool> outputs_set_by(const Table& table, const proto::Op& op) {
   const auto note_those_set_in = [&](Outputs found) {
     const EditResult result = run_edits(edits, table, found);
     for (std::size_t index = 0; index < set.size(); ++index) {
-      if (result.set[index] || result.adjusted[index]) set[index] = true;
+      if (result.set[index] || result.adjusted[index] != 0) set[index] = true;
     }
   };
   note_those_set_in(std::move(outputs));
