@@ -35,6 +35,43 @@ TEST_F(Armed, ARecallIsNotCalledSupersededBecauseTheStoreLostItsTables) {
   EXPECT_EQ(outcome_of_recall(), Outcome::acknowledged);
 }
 
+/// The rack takes an armed change, and is off at its time. Before it has proved the change, it is given an edit that
+/// was made before that time.
+class AnEditBeneathAFiredChange : public AtTheDesk {
+ protected:
+  Outcome outcome_of(Patch change, Edit earlier) {
+    Request armed = request(std::move(change));
+    armed.at = model.show_time() + 2s;
+    const Reply reply = ask(armed);
+    model.node(0).power_off();
+    ask(std::move(earlier), 2s);
+    model.node(0).power_on();
+    model.node(0).cut.blue = true;
+    model.run_for(2s);
+    model.node(0).cut.blue = false;
+    return outcome_after(3s, reply);
+  }
+
+  static Edit delay(std::int32_t samples) {
+    return {.verb = Verb::delay, .receiver = rack(0), .delay_samples = samples};
+  }
+};
+
+TEST_F(AnEditBeneathAFiredChange, DoesNotSupersedeASourceByItsDelay) {
+  EXPECT_EQ(outcome_of({{add(0, 0, 1)}}, delay(48)), Outcome::acknowledged);
+  EXPECT_EQ(playing(0), (Feeds{{{0, 2}, 1, 0, 48}}));
+}
+
+TEST_F(AnEditBeneathAFiredChange, DoesNotSupersedeADelayByItsSource) {
+  EXPECT_EQ(outcome_of({{delay(48)}}, swap(0, 0, 1)), Outcome::acknowledged);
+  EXPECT_EQ(playing(0), (Feeds{{{0, 2}, 1, 0, 48}}));
+}
+
+TEST_F(AnEditBeneathAFiredChange, SupersedesASwapWhoseRouteItRemoves) {
+  EXPECT_EQ(outcome_of({{swap(0, 0, 1)}}, remove(0, 0)), Outcome::superseded);
+  EXPECT_THAT(playing(0), IsEmpty());
+}
+
 /// The controller hears nobody, and restarts before the edit and after the recall's time.
 class AnEditThatNoLeaderCouldDate : public Armed {
  protected:

@@ -54,13 +54,15 @@ void ReceiptProver::run(Table& table, Reports reports, LocalTime now, media::Sam
   for (const RequestKey request : std::set(table.open_receipts())) {
     const Receipt& open = table.find(Table::Kind::kReceipt, request)->receipt();
     if (open.result() != Receipt::PENDING) continue;
-    const bool is_armed = table.cue(request) && table.cue(request)->fired() == 0;
+    const proto::Cue* cue = table.cue(request);
+    const bool is_armed = cue && cue->fired() == 0;
     const Wait fresh{switcher_.revision(), now, is_armed};
     Wait& wait = waits_.try_emplace(request, fresh).first->second;
     if (std::exchange(wait.is_armed, is_armed) != is_armed) {
       wait.made = now;
       wait.revision = fresh.revision;
     }
+    if (cue && std::exchange(wait.rank, cue->fired()) != cue->fired()) wait.revision = fresh.revision;
     if (!driver_.has_reached(open, now) || !has_switched(open, wait, reports, sample) || is_armed) continue;
     // An edit may have gone underneath a cue after the outputs were made ready for that.
     if (switcher_.held().revision < wait.revision) continue;

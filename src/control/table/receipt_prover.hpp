@@ -42,7 +42,8 @@ class ReceiptProver {
     std::uint64_t revision = 0;  ///< of the switcher's first table that had the change
     LocalTime made;
     bool is_armed = false;
-    Serial serial = 0;  ///< of the switch that made it
+    std::uint64_t rank = 0;  ///< of its fired cue, which rises as earlier edits go beneath
+    Serial serial = 0;       ///< of the switch that made it
     media::SampleTime from{};
     std::optional<LocalTime> proof_from{};  ///< once that switch has taken hold
     std::uint64_t report = 0;               ///< the first after that

@@ -110,7 +110,8 @@ struct Before {
 
   Outputs outputs;
   Outputs heard;
-  bool is_version = false;  ///< the change is a version of the show
+  bool is_version = false;       ///< the change is a version of the show
+  std::set<RequestKey> above{};  ///< the fired cues that the change goes beneath, and so cannot overtake
 };
 
 /// `outputs`, with the delays of `next` wherever that request patched a source and named no delay.
@@ -140,24 +141,48 @@ std::vector<bool> settle(Table& table, const Before& before, const std::vector<b
   fold(table);
   const Outputs outputs = table.outputs();
   table.put_pages(Kind::kOutgoing, outgoing_under(outputs, before.heard, cued));
-  supersede_pending(table, [&](const Receipt& it) { return has_changed_settings(it, before.outputs, outputs); });
+  supersede_pending(table, [&](const Receipt& it) {
+    return !before.above.contains(it.request()) && has_changed_settings(it, before.outputs, outputs);
+  });
   std::vector<bool> changed = differences(before.outputs, outputs);
   if (std::ranges::count(changed, true) == 0) return changed;
   table.edit_head().set_routes_version(table.head().version());
   supersede_pending(table, [&](const Receipt& it) {
-    return it.withdraws() == 0 && lists_any(it, changed) &&
+    return it.withdraws() == 0 && !before.above.contains(it.request()) && lists_any(it, changed) &&
            (!before.is_version ||
             lists_any(it, differences(with_unnamed_delays(before.outputs, it, outputs), outputs)));
   });
   return changed;
 }
 
+/// Notes what a change has set, and whether all of that stands. `own` are the outputs as that change left them.
+void note_result(const Table& table, const EditResult& result, const Outputs& own, Receipt& receipt) {
+  const Outputs outputs = table.outputs();
+  list_outputs(receipt, result.set);
+  list_settings(receipt, result.adjusted);
+  if (!result.left_out.empty()) receipt.set_reason(result.left_out);
+  if (lists_any(receipt, differences(own, outputs)) || has_changed_settings(receipt, own, outputs)) supersede(receipt);
+  if (!result.trouble.empty()) supersede(receipt, result.trouble);
+}
+
+/// An earlier change has gone beneath that fired cue, which ends as it would have if the two had come in order.
+void review(Table& table, const proto::Cue& cue) {
+  const Receipt* open = table.receipt(cue.request());
+  if (!open || open->result() != Receipt::PENDING) return;
+  Receipt receipt = *open;
+  Outputs own = table.outputs_before(cue.fired());
+  const EditResult result = run_edits(cue.edits(), table, own);
+  note_result(table, result, own, receipt);
+  table.put(receipt);
+}
+
 /// Makes a change at that rank. The caller puts `receipt` into the table afterwards.
-void fire(Table& table, proto::Cue cue, std::uint64_t rank, const Before& before, Receipt& receipt) {
+void fire(Table& table, proto::Cue cue, std::uint64_t rank, Before before, Receipt& receipt) {
   Outputs own = table.outputs_before(rank);
   const EditResult result = run_edits(cue.edits(), table, own);
   for (const proto::Cue* later : table.cues()) {
     if (later->fired() < rank) continue;
+    if (!before.is_version) before.above.insert(later->request());
     proto::Cue moved = *later;
     moved.set_fired(moved.fired() + 1);
     table.put(moved);
@@ -167,15 +192,11 @@ void fire(Table& table, proto::Cue cue, std::uint64_t rank, const Before& before
                       std::ranges::count(cue.edits(), proto::Edit::REVERT, &proto::Edit::verb) == cue.edits_size());
   cue.set_fired(rank);
   table.put(cue);
+  for (const RequestKey request : before.above) review(table, *table.cue(request));
   settle(table, before, receipt.has_at() ? result.sourced : std::vector<bool>{});
-  list_outputs(receipt, result.set);
-  if (!result.left_out.empty()) receipt.set_reason(result.left_out);
-  if (lists_any(receipt, differences(own, table.outputs()))) supersede(receipt);
-  list_settings(receipt, result.adjusted);
+  note_result(table, result, own, receipt);
   if (has_set(receipt, Setting::tone))
     supersede_pending(table, [&](const Receipt& it) { return share_a_tone(it, receipt); });
-  if (has_changed_settings(receipt, own, table.outputs())) supersede(receipt);
-  if (!result.trouble.empty()) supersede(receipt, result.trouble);
 }
 
 void fire_armed(Table& table, RequestKey request, std::uint64_t rank) {
@@ -370,7 +391,7 @@ void take_show(Table& table, const proto::Op& op, Receipt& receipt) {
   cue.set_version(receipt.version());
   if (patches_file_routes(old, op)) *cue.mutable_edits() = edits_between(table, old, op, table.outputs_before(rank));
   for (proto::Edit& edit : *cue.mutable_edits()) edit.set_overrides_lock(true);
-  fire(table, std::move(cue), rank, before, receipt);
+  fire(table, std::move(cue), rank, std::move(before), receipt);
 }
 
 Result<> run(Table& table, const proto::Op& op, Receipt& receipt) {
@@ -491,7 +512,7 @@ void fail_over(Table& table, std::span<const media::Route> routes) {
   Before before(table);
   run_edits(cue.edits(), table, before.heard);
   Receipt none;
-  fire(table, std::move(cue), rank_at(table, std::nullopt), before, none);
+  fire(table, std::move(cue), rank_at(table, std::nullopt), std::move(before), none);
 }
 
 bool has_armed_change(const Table& table) {
