@@ -122,6 +122,19 @@ TEST_F(Settings, AMuteThatDiedWithItsLeaderRefusesAToneUntilAnUnmute) {
   EXPECT_EQ(ask(tone(10s)).outcome, Outcome::acknowledged);
 }
 
+TEST_F(Settings, ARequestIsSupersededOnlyOnAnOutputWhereItSetThatSetting) {
+  const auto outcome_after_muting = [&](media::OutputId output, int value) {
+    model.node(0).cut.blue = true;
+    const Reply both =
+        ask(Patch{.settings = {{rack(0), 0, 1, Setting::mute, 1}, {rack(0), 1, 1, Setting::gain, -300}}});
+    ask(Patch{.settings = {{rack(0), output, 1, Setting::mute, value}}});
+    model.node(0).cut.blue = false;
+    return outcome_after(3s, both);
+  };
+  EXPECT_EQ(outcome_after_muting(1, 1), Outcome::acknowledged);
+  EXPECT_EQ(outcome_after_muting(0, 0), Outcome::superseded);
+}
+
 TEST_F(Settings, OnOneNetworkAMuteIsPendingAndOnlyAnUnmuteSupersedesIt) {
   model.node(0).cut.blue = true;
   const Reply mute = ask(set(rack(0), Setting::mute, 1));
@@ -208,6 +221,17 @@ TEST_F(Settings, AnUnmuteSaysThatItWaitsForTheOldSource) {
   ask(set(rack(0), Setting::mute, 1));
   ask(swap(0, 0, 0), 200ms);
   EXPECT_THAT(ask(set(rack(0), Setting::mute, 0), 200ms).reason, HasSubstr("an old source to play out"));
+}
+
+TEST_F(Settings, AnUnmuteJustBeforeACueDoesNotWaitForTheDelayOfTheSourceThatComes) {
+  ask(set(rack(0), Setting::mute, 1));
+  Edit delayed = add(0, 0, 1);
+  delayed.delay_samples = 48'000;
+  Request armed = request(delayed);
+  armed.at = model.show_time() + 1s;
+  ask(armed, 970ms);
+  EXPECT_EQ(ask(set(rack(0), Setting::mute, 0), 300ms).outcome, Outcome::acknowledged);
+  EXPECT_FALSE(is_muted(0));
 }
 
 TEST_F(Settings, AnUnlockWaitsForTheRecallBeforeIt) {

@@ -56,8 +56,10 @@ void Tails::note_patch(std::span<const media::Route> routes) {
   outputs_.resize(next.size());
   for (std::size_t index = 0; index < next.size(); ++index) {
     Output& output = outputs_[index];
-    output.is_losing_a_source |= loses_any(std::exchange(output.sources, next[index].sources), next[index].sources);
-    output.cut_delay = std::max(output.cut_delay, std::exchange(output.delay, next[index].delay));
+    const bool loses = loses_any(std::exchange(output.sources, next[index].sources), next[index].sources);
+    output.is_losing_a_source |= loses;
+    if (loses || output.delay != next[index].delay)
+      output.cut_delay = std::max(output.cut_delay, std::exchange(output.delay, next[index].delay));
   }
 }
 
