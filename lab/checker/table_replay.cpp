@@ -596,7 +596,7 @@ class Replay {
       if (!changed.empty()) tenure.replaced.push_back({now_, last->routes.within(changed), last->steps});
     }
     if (last != next && !last->model.armed().empty()) allow_prepared_cues(tenure, *next);
-    if (last->version != next->version) cut_replaced_backups(tenure, *next, from);
+    if (last->version != next->version) cut_replaced(tenure, *next, from);
     if (last->show != next->show) {
       note_forms(tenure, switched(tenure.cables, now_));
       tenure.show_since = now_;
@@ -632,11 +632,14 @@ class Replay {
       note_old_ids(tenure, *tenure.held, *tenure.owed, between(start_of(time), switched(tenure.cables, end_of(time))));
   }
 
-  /// A route that plays on until its successor's stream comes loses its backup to a version, as any other route does.
-  void cut_replaced_backups(Tenure& tenure, const TableState& next, TrueTime from) const {
+  /// A route that plays on until its successor's stream comes loses its channels and its backup to a version, as any
+  /// other route does.
+  void cut_replaced(Tenure& tenure, const TableState& next, TrueTime from) const {
     const ShowChange change(context_.versions, tenure.owed->show, next.show, tenure.device);
     for (const Replaced& each : std::vector(tenure.replaced)) {
       for (Feed feed : each.routes.feeds) {
+        if (const std::int64_t end = change.part_that_fits(feed).end; end < feed.end)
+          tenure.replaced.push_back({from, {{}, Spans(Span{end, feed.end})}, each.steps});
         if (!feed.backup) continue;
         if (!is_born_again(context_, tenure.owed->version, next.version, {true, feed.backup->stream}))
           feed.first = change.end_of_backup(feed.backup, feed.outputs());
