@@ -427,8 +427,7 @@ void judge_acknowledgements(CheckContext& context, const std::map<NodeId, Rack>&
     if (step.touched.empty() || !step.request->is_acknowledged()) continue;
     context.report[Promise::ack].exercised = true;
     const bool comes_or_goes = step.request->is_apply() && !is_in_both_shows(context, *step.request, rack.node);
-    if (!excuse_if(context.report, "added-or-removed-device", comes_or_goes) &&
-        !excuse_if(context.report, "off-for-a-reset", reset_left_it_out(context, *step.request, place)))
+    if (!excuse_if(context.report, "added-or-removed-device", comes_or_goes))
       Claim(context, rack, racks.at(cables_of(context, place, step.request->closed)), step).judge();
     const bool outlives = had_to_be_kept(context, rack.node, step.must, context.history.end());
     context.report[Promise::keep].exercised |= outlives;

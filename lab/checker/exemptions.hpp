@@ -74,7 +74,6 @@ inline constexpr auto kExemptions = std::to_array<ExemptionRow>({
     {"no-outputs", Promise::ack, Unit::cases, "a recall does not wait for a device that has no outputs"},
     {"unknown-route", Promise::ack, Unit::cases, "an apply cannot wait for a route that the store has lost"},
     {"earlier-try", Promise::ack, Unit::cases, "the receiver took an earlier try, which named fewer outputs"},
-    {"off-for-a-reset", Promise::ack, Unit::cases, "a reset did not wait for a receiver that the crew said was off"},
     {"late-for-scene", Promise::ack, Unit::cases, "a fault or another time made a receiver late for a scene"},
     {"crowded-switch", Promise::ack, Unit::cases, "another request, a restart or a renumbering was near a switch"},
     {"superseded-after-loss", Promise::ack, Unit::cases, "a retry, a lost copy or a new leader came in between"},

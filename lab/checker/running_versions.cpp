@@ -244,11 +244,14 @@ void match_applies_with_versions(CheckContext& context) {
   }
   for (Request& apply : context.requests.all()) {
     if (!apply.is_apply() || apply.was_refused() || !made.contains(apply.head.request)) continue;
-    // After every copy of a version has been lost, a retry makes another.
+    // After every copy of a version has been lost, a retry makes another. A keep may then join the two.
     const Lineage::Version* version = made.at(apply.head.request);
+    const auto stands = [&](const Lineage::Version* it) {
+      return context.lineage.includes(context.lineage.latest_at(apply.closed), it->id);
+    };
     for (const Lineage::Version* each : context.lineage.all()) {
       if (each->request == apply.head.request && version->led < apply.accepted && each->led <= apply.closed &&
-          !context.lineage.includes(context.lineage.latest_at(apply.closed), version->id))
+          (!stands(version) || stands(each)))
         version = each;
     }
     apply.version = version->id;
@@ -291,22 +294,13 @@ void work_out_running_versions(CheckContext& context) {
   }
 }
 
-bool reset_left_it_out(const CheckContext& context, const Request& apply, NodeId node) {
-  const auto says_so = [&](const Request* it) {
-    return it->says_is_off(node) && apply.accepted <= it->accepted && it->accepted <= apply.closed;
-  };
-  return apply.head.deed == evidence::Deed::reset && std::ranges::any_of(context.requests.applies(), says_so) &&
-         contains(out_of_touch(context, cables_of(context, node, apply.closed)), apply.closed.ns);
-}
-
 TrueTime surely_applied(const CheckContext& context, const Request& apply, NodeId node) {
   if (!took_effect(apply)) return TrueTime::never();
   // What a later apply says is switched off is off for this one too.
   const auto ended_the_wait = [&](const Request* it) {
     return it->says_is_off(node) && apply.accepted < it->accepted && it->accepted <= apply.closed;
   };
-  if (apply.settled.contains(node) && std::ranges::none_of(context.requests.applies(), ended_the_wait) &&
-      !reset_left_it_out(context, apply, node))
+  if (apply.settled.contains(node) && std::ranges::none_of(context.requests.applies(), ended_the_wait))
     return apply.closed + 1ms;
   const ShowVersion& version = context.versions.at(apply.head.scene);
   const NodeId cables = cables_of(context, version, node, apply.accepted);

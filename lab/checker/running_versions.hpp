@@ -11,9 +11,6 @@ void match_applies_with_versions(CheckContext& context);
 /// Fills in `runs`, `running`, `uninformed` and `apply_lost`, once the requests and the versions have been heard.
 void work_out_running_versions(CheckContext& context);
 
-/// Whether `apply` is a reset that ended while the node was out of touch, on the crew's word that it was off.
-bool reset_left_it_out(const CheckContext& context, const Request& apply, NodeId node);
-
 /// When `node` must have taken `apply` in: at its acknowledgement, if that waited for the node, or else once the node
 /// has been in touch with a controller that has it. Never, if it was not acknowledged.
 TrueTime surely_applied(const CheckContext& context, const Request& apply, NodeId node);

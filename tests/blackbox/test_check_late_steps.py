@@ -1,7 +1,8 @@
 """Late steps of tables and stores. Each honest night stands beside the nearest dishonest one."""
 
 import pytest
-from forgery import SECOND
+from forgery import SECOND, Forgery
+from product import rehearse
 from test_check_edges import EMPTY, answer_at, last_word
 from test_check_lost_copies import mute
 from test_check_mixed_nights import leave_out_amp
@@ -142,13 +143,13 @@ def test_a_level_may_wait_for_a_delayed_route_that_was_replaced_as_show_time_cam
 
 
 @pytest.mark.parametrize("later", [[], [crew(8, "apply-show", ', file = "other.toml", switched_off = true')]], ids=["itself", "a later apply"])
-def test_a_reset_need_not_wait_for_a_rack_only_if_that_is_named_as_off_by(tmp_path, later):
+def test_a_reset_waits_for_a_rack_even_if_that_is_named_as_off_by(tmp_path, later):
     show = SHOW.replace("outputs = 2", "outputs = 2, keeper = false")
     reset = crew(7, "reset-show", ', file = "other.toml"' + ("" if later else ", switched_off = true"))
     forged = night(tmp_path, off(3, 7, "amp"), reset, *later, show=show, other=show.replace('stream = "mix", to', 'stream = "dj", to'))
     forged.check().assert_holds("ack")
-    for asked in forged.find("control", "asked"):
-        asked[4] = 0
+    assert last_word(forged, 7)[0][0] > 10 * SECOND
+    answer_at(forged, 7, 9)
     assert_caught(forged, "dj had not begun on output 1")
 
 
@@ -174,3 +175,19 @@ def test_a_mute_is_not_owed_on_an_output_that_a_later_try_left_out_if_that_came(
     for record in request, [*adjust[:3], 1, *adjust[4:]], ["reply", request[1], *reply, "-", "-"]:
         forged.add("control", tried_at, *record)
     assert ("had not been muted" in forged.check().stdout) == is_owed
+
+
+@pytest.mark.parametrize("seed", range(1, 9))  # The seed decides how old the store is.
+def test_only_the_old_route_whose_stream_was_removed_may_be_silent_under_a_waiting_swap(tmp_path, seed):
+    guest = '{ name = "guest", from = "wedge", channels = 1 }, '
+    less = SHOW.replace("stream = [", 'stream = [{ name = "side", from = "wedge", channels = 2 }, ').replace('"4ms"', '"250ms"')
+    (tmp_path / "less.toml").write_text(less)
+    events = [add(2, "guest").replace("output = 1", "output = 2"), crew(4, "freeze", ', for = "7s", node = "wedge"'),
+              add(5, "side", ", channels = 2"), APPLY % (5.5, "less"), off(6.5, 0.3, "control", ', disk = "older"')]
+    show = less.replace("stream = [", "stream = [" + guest)
+    run = rehearse(tmp_path, show, f'duration = "14s"\nevent = [{", ".join(events)}]', "--sim", "--seed", str(seed))
+    run.assert_holds("play", "gaps")
+    forged = Forgery(run, tmp_path)
+    [removed, replaced] = forged.find("amp", "stopped")
+    replaced[0], replaced[3] = removed[0], removed[3]
+    assert_caught(forged, "amp output 1 (mix): fell silent with no route")

@@ -137,9 +137,7 @@ Progress ApplyProgress::of(const proto::ShowReceipt& apply, const proto::ApplyPa
       progress = {part.name(), Outcome::superseded, "it has been removed from the show"};
   } else if (part.proof() == proto::ApplyPart::SAVED) {
     progress.reason = save_waits_for(apply, part, facts);
-  } else if (const Box* box = facts.boxes.box_of(part.receiver()); part.proof() != proto::ApplyPart::REBORN ||
-                                                                   (box && box->is_in_reach(facts.now)) ||
-                                                                   !is_said_to_be_off(apply, part, member)) {
+  } else {
     prove(apply, part, facts, progress);
   }
   if (progress.outcome == Outcome::acknowledged && !progress.reason.empty()) progress.outcome = Outcome::pending;
