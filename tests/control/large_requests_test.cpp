@@ -230,6 +230,60 @@ TEST_F(MutesPastLongWork, AreOnlyThoseThatFitAndHaveNotRun) {
   for (int which = 0; which < kRacks; ++which) EXPECT_EQ(is_muted(which), which == 1 || which >= 30) << which;
 }
 
+TEST_F(MutesPastLongWork, AreNotRefusedIfTheApplyThatTheyPassedRemovesOneOfTheirRacks) {
+  Request both = mute(rack(0));
+  std::get<Patch>(both.action).settings.push_back({rack(1), 0, 1, Setting::mute, 1});
+  beside_long_work([&] { desk().mute_ahead(both); });
+  const Blob file = model.edited_file([](Plant& plant) {
+    plant.devices[1].removed = true;
+    plant.devices[1].outputs = 0;
+    plant.devices[1].feeds.clear();
+  });
+  ASSERT_EQ(ask(ApplyShow{.file = file, .may_remove = {"*"}}, 3s).outcome, Outcome::acknowledged);
+  desk().run_long_work_with({});
+  EXPECT_EQ(ask(both).outcome, Outcome::superseded);
+  EXPECT_TRUE(is_muted(0));
+
+  reboot_with(model.controller(), {});
+  model.run_for(5s);
+  EXPECT_EQ(ask(both).outcome, Outcome::superseded);
+}
+
+TEST_F(MutesPastLongWork, WaitIfOnlyARackOrTheKeepersRememberTheirIds) {
+  Request at_a_rack = mute(rack(0), 0);
+  ASSERT_EQ(ask(at_a_rack).outcome, Outcome::acknowledged);
+  Request with_the_keepers = mute("nobody");
+  ASSERT_EQ(ask(with_the_keepers).outcome, Outcome::refused);
+  reboot_with(model.controller(), {});
+  model.run_for(5s);
+  at_a_rack.action = with_the_keepers.action = mute(rack(5)).action;
+  beside_long_work([&] {
+    EXPECT_EQ(desk().mute_ahead(at_a_rack), 0);
+    EXPECT_EQ(desk().mute_ahead(with_the_keepers), 0);
+  });
+  desk().devices();
+  EXPECT_FALSE(is_muted(5));
+}
+
+TEST_F(MutesPastLongWork, NeitherTakeTheIdOfTheWorkNorLoseTheirOwn) {
+  const Request work = request(SaveScene{"first", {rack(0)}});
+  const Request passing = mute(rack(1));
+  Request namesake = mute(rack(2));
+  beside_long_work([&] {
+    EXPECT_EQ(desk().mute_ahead(passing), 1);
+    for (const std::string& id : {work.id, passing.id}) {
+      namesake.id = id;
+      EXPECT_EQ(desk().mute_ahead(namesake), 0);
+    }
+  });
+  EXPECT_EQ(ask(work).outcome, Outcome::acknowledged);
+  EXPECT_EQ(desk().submit(namesake).outcome, Outcome::unavailable);
+  Request with_a_ticket = passing;
+  with_a_ticket.ticket = desk().ticket();
+  EXPECT_EQ(ask(with_a_ticket).outcome, Outcome::acknowledged);
+  EXPECT_FALSE(is_muted(2));
+}
+
 TEST_F(MutesPastLongWork, OutlastAnUnmuteThatWasAlreadyWaiting) {
   ASSERT_EQ(ask(mute(rack(0))).outcome, Outcome::acknowledged);
   ask(mute(rack(0), 0), 0ms);

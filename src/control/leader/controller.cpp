@@ -80,9 +80,11 @@ LocalTime Controller::run() {
 }
 
 Reply Controller::submit(const Request& request) {
-  const auto submit_to_term = [&] { return term()->submit(request, now_()); };
-  if (term()) return is_large(request) ? as_long_work(submit_to_term) : submit_to_term();
-  return {request.id, Outcome::unavailable, {}, role_.why_unavailable()};
+  if (!term()) return {request.id, Outcome::unavailable, {}, role_.why_unavailable()};
+  return bypass_.submit(request, [&](bool was_sent) {
+    const auto work = [&] { return term()->submit(request, was_sent, now_()); };
+    return is_large(request) ? as_long_work(work) : work();
+  });
 }
 
 std::size_t Controller::mute_without_leader(const Request& request, std::optional<ShowVersion> up_to) {

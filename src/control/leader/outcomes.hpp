@@ -31,6 +31,7 @@ class Outcomes final : public Receivers::Listener {
   Ticket ticket() const { return ticket_; }
   const RequestLog& log() const { return accepted_; }
   const RequestLog& refusals() const { return refused_; }
+  std::vector<RequestKey> sorted_keys_in_register() const { return std::as_const(show_).applies().sorted_keys(); }
   void forget_inherited_recalls() { accepted_.forget_inherited_recalls(); }
 
   /// How a request stands, with what it waits for. Empty if neither log has it.

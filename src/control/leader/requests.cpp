@@ -83,14 +83,14 @@ bool leaves_alone(const proto::Op& op, const Mirror& mirror, const std::set<std:
 
 }  // namespace
 
-Reply Requests::submit(const Request& request, const std::string& obstacle, LocalTime now) {
+Reply Requests::submit(const Request& request, bool was_sent, const std::string& obstacle, LocalTime now) {
   if (!is_name(request.id) || !(request.who.empty() || is_name(request.who))) {
     return {{},
             Outcome::refused,
             Refusal::invalid,
             fmt::format("a request's id and its author have 1 to {} plain characters", kLongestName)};
   }
-  const Try asked{request, key_of(request.id), digest_of_try(request), now};
+  const Try asked{request, key_of(request.id), digest_of_try(request), now, was_sent};
   const bool is_apply = std::holds_alternative<ApplyShow>(request.action);
   const bool is_stale = request.ticket && request.ticket != outcomes_.ticket();
   if (is_stale && request.ticket != Ticket{}) outcomes_.note_retry(asked.key);
@@ -382,6 +382,9 @@ Reply Requests::reject(const Try& asked, const Rejection& rejection, bool is_by_
     const std::string reason = fmt::format("{}; {} {}", rejection.reason, gone->device().name, kRemovedUnheard);
     return record(asked, {.outcome = Outcome::superseded, .reason = reason});
   }
+  if (asked.was_sent && rejection.refusal != Refusal::id_reused)
+    return record(asked,
+                  {.outcome = Outcome::superseded, .reason = "it was sent, but is not saved: " + rejection.reason});
   Reply refused{{}, Outcome::refused, rejection.refusal, rejection.reason};
   // Each of its receivers would refuse it unasked, since the id has another request's receipt there.
   if (is_known_to_all && !parts.empty()) return refused;

@@ -17,7 +17,8 @@ class Requests {
   void follow_show() { intake_.index_names(); }
 
   /// If there is an `obstacle`, only the log can answer, and anything else is unavailable for that reason.
-  Reply submit(const Request& request, const std::string& obstacle, LocalTime now);
+  /// A mute that `was_sent` has passed long work, and its receivers hold it: see MuteBypass.
+  Reply submit(const Request& request, bool was_sent, const std::string& obstacle, LocalTime now);
 
  private:
   /// One try of a request.
@@ -26,6 +27,7 @@ class Requests {
     RequestKey key = 0;
     std::uint64_t digest = 0;
     LocalTime now;
+    bool was_sent = false;
   };
 
   /// What the mirrors and the mailboxes have of an id.

@@ -88,9 +88,10 @@ Reply Term::completed(Reply reply, std::string_view id) const {
   return reply;
 }
 
-Reply Term::submit(const Request& request, LocalTime now) {
+Reply Term::submit(const Request& request, bool was_sent, LocalTime now) {
   now_ = now;
-  return completed(requests_.submit(request, failure_.empty() ? "" : kCannotSave + failure_, now), request.id);
+  return completed(requests_.submit(request, was_sent, failure_.empty() ? "" : kCannotSave + failure_, now),
+                   request.id);
 }
 
 std::optional<Reply> Term::reply(std::string_view id, LocalTime now) const {

@@ -33,7 +33,7 @@ class Term final : private ShowHost {
     return has_heard_most ? std::vector<std::string>{} : show_.boxes().unheard_keepers();
   }
 
-  Reply submit(const Request& request, LocalTime now);
+  Reply submit(const Request& request, bool was_sent, LocalTime now);
   std::optional<Reply> reply(std::string_view id, LocalTime now) const;
 
   /// Nodes are only asked for their statuses, unless it `may_lead`.

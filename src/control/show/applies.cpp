@@ -37,6 +37,11 @@ void give_way_to(const proto::ShowReceipt& keep, proto::ShowReceipt& pending) {
 }
 constexpr Duration kLongestRetry = 60s;
 
+const proto::RegisterValue& newest_value(const Register& shared) {
+  if (shared.may_write()) return shared.latest();
+  return shared.record().has_open() ? shared.record().open() : shared.record().running();
+}
+
 /// What is off is off for the earlier applies too.
 void add_switched_off(const std::vector<std::string>& names, proto::RegisterValue& value) {
   for (proto::ShowReceipt& each : *value.mutable_receipts()) {
@@ -429,11 +434,17 @@ Reply Applies::while_committing(Reply outcome) const {
 const proto::ShowReceipt* Applies::find(RequestKey request, std::uint64_t digest) const {
   const Register& shared = context_.shared;
   const proto::ShowReceipt* committed = find_receipt(shared.running(), request, digest);
-  if (committed) return committed;
-  return find_receipt(shared.may_write()           ? shared.latest()
-                      : shared.record().has_open() ? shared.record().open()
-                                                   : shared.record().running(),
-                      request, digest);
+  return committed ? committed : find_receipt(newest_value(shared), request, digest);
+}
+
+std::vector<RequestKey> Applies::sorted_keys() const {
+  const Register& shared = context_.shared;
+  std::vector<RequestKey> keys;
+  for (const proto::RegisterValue* value : {&shared.running(), &newest_value(shared)}) {
+    for (const proto::ShowReceipt& receipt : value->receipts()) keys.push_back(receipt.request());
+  }
+  std::ranges::sort(keys);
+  return keys;
 }
 
 std::optional<Reply> Applies::lookup(RequestKey request, std::uint64_t digest, LocalTime now) const {

@@ -56,6 +56,8 @@ class Applies {
   /// How the request stands, if the register has its id. The reply has no id. If an apply has that id with another
   /// digest, it is a refusal for Refusal::id_reused.
   std::optional<Reply> lookup(RequestKey request, std::uint64_t digest, LocalTime now) const;
+  /// Of every request that lookup() could find.
+  std::vector<RequestKey> sorted_keys() const;
   /// Whether the register has it as carried out by its receivers alone, with no version of the show.
   bool has_succeeded(RequestKey request, std::uint64_t digest) const;
 
