@@ -255,3 +255,5 @@ add_test(NAME TheSwarmFound.ARenamedSwitchThatAResetDroppedKeepsItsCables
 add_test(NAME TheSwarmFound.ReplayedChallengesDoNotMultiply COMMAND swarm --first 9000125 --seeds 1)
 add_test(NAME TheSwarmFound.AForcedChangeOfLatencyComesInTime COMMAND swarm --mixed --first 580000806 --seeds 1)
 add_test(NAME TheSwarmFound.AForcedApplyKeepsNoRouteWaiting COMMAND swarm --mixed --first 580000866 --seeds 1)
+add_test(NAME TheSwarmFound.AKeepJoinsTheTwoVersionsThatAResetAndItsRetryMade
+         COMMAND swarm --edits --stores --names --copies --forks --armed --sick-leaders --outputs --mutes-ahead --first 781000888 --seeds 1)

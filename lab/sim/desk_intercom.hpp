@@ -4,6 +4,7 @@
 #include <list>
 
 #include "base/random.hpp"
+#include "control/table/settings.hpp"
 #include "show/document.hpp"
 #include "show/labels.hpp"
 #include "show/revise.hpp"
@@ -21,6 +22,12 @@ class DeskIntercom final : public Intercom {
   void send_late_copies(TrueTime until, Random random) {
     copies_until_ = until;
     random_ = random;
+  }
+
+  /// Long work takes no time in the sim. So a mute is kept back until a controller does some, which it then passes.
+  void send_mutes_ahead(TrueTime until, Random random) {
+    mutes_ahead_until_ = until;
+    mutes_random_ = random;
   }
 
   void send(control::Request request, std::optional<Duration> ahead, TrueTime now) override {
@@ -46,7 +53,9 @@ class DeskIntercom final : public Intercom {
     // A crew that insists on a replacement waits until its earlier files are in, since one of those could undo it.
     bool earlier_waits = false;
     std::erase_if(calls_, [&](Call& call) {
-      if (call.due <= now || (applying && call.is_apply() && call.sent <= now)) {
+      if (call.due <= now && awaits_long_work(call, now)) {
+        call.due = now + 1ms;
+      } else if (call.due <= now || (applying && call.is_apply() && call.sent <= now)) {
         const bool holds_back = earlier_waits && call.is_insisted_on();
         const control::Outcome outcome = holds_back ? control::Outcome::unavailable : try_each_controller(call);
         call.was_taken |= outcome != control::Outcome::unavailable;
@@ -93,8 +102,10 @@ class DeskIntercom final : public Intercom {
     std::shared_ptr<const patch_files::Backup> backup;  ///< the last, when it was first sent
     bool was_taken = false;
     bool is_copy = false;
-    bool is_stale = false;  ///< a leader has turned a copy away for its ticket
-    std::string reason{};   ///< of a leader's latest answer
+    bool is_stale = false;                 ///< a leader has turned a copy away for its ticket
+    std::string reason{};                  ///< of a leader's latest answer
+    std::optional<TrueTime> kept_until{};  ///< see send_mutes_ahead()
+    std::optional<NodeId> passed_at{};     ///< the controller whose long work it has passed
 
     bool is_apply() const { return std::holds_alternative<control::ApplyShow>(request.action); }
     bool is_insisted_on() const {
@@ -123,6 +134,37 @@ class DeskIntercom final : public Intercom {
     }
     apply->file = to_document(file);
     return request;
+  }
+
+  bool awaits_long_work(Call& call, TrueTime now) {
+    if (!call.kept_until && now < mutes_ahead_until_ && is_of_mutes(call.request) && !call.ahead &&
+        mutes_random_.chance(call.was_taken && !call.is_copy ? 0.02 : 0.7)) {
+      call.kept_until = now + from_seconds(mutes_random_.uniform(0, 1));
+      for (const NodeId controller : plant_.controllers()) {
+        plant_.at_desk(controller, [&](control::ControllerApi& desk) {
+          desk.run_long_work_with([this, controller, &desk](const std::function<void()>& work) {
+            pass_long_work(controller, desk);
+            work();
+          });
+        });
+      }
+    }
+    if (!call.kept_until) return false;
+    if (!call.passed_at && now < *call.kept_until) return true;
+    // To list the devices is long work too.
+    for (const NodeId controller : plant_.controllers()) {
+      if (!call.passed_at) plant_.at_desk(controller, [](control::ControllerApi& desk) { desk.devices(); });
+    }
+    call.kept_until.reset();
+    return false;
+  }
+
+  void pass_long_work(NodeId controller, control::ControllerApi& desk) {
+    for (Call& call : calls_) {
+      if (!call.kept_until || call.passed_at) continue;
+      call.passed_at = controller;
+      desk.mute_ahead(call.request);
+    }
   }
 
   bool becomes_late_copy(Call& call, TrueTime now) {
@@ -159,7 +201,10 @@ class DeskIntercom final : public Intercom {
 
   control::Outcome try_each_controller(Call& call) {
     auto outcome = control::Outcome::unavailable;
-    for (const NodeId controller : plant_.controllers()) {
+    std::vector<NodeId> controllers = plant_.controllers();
+    if (const auto first = std::exchange(call.passed_at, {}))
+      std::swap(controllers.front(), *std::ranges::find(controllers, *first));
+    for (const NodeId controller : controllers) {
       plant_.at_desk(controller, [&](control::ControllerApi& desk) {
         if (const auto time = desk.show_time(); time && call.ahead)
           call.request.at = *time + *std::exchange(call.ahead, {});
@@ -177,6 +222,8 @@ class DeskIntercom final : public Intercom {
   Duration longest_wait_ = 1s;  ///< between the tries of a request
   TrueTime copies_until_;
   Random random_{0};
+  TrueTime mutes_ahead_until_;
+  Random mutes_random_{0};
 };
 
 }  // namespace corvane::worlds::sim

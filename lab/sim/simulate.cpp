@@ -44,6 +44,7 @@ TrueTime play(const show::Show& show, const physics::Sources& sources, const sho
                           [&](NodeId node, const timing::ClockStatus& status) { conductor->observe(node, status); });
   sim::DeskIntercom intercom(plant);
   intercom.send_late_copies(TrueTime{} + options.late_copies_until, Random(options.seed).fork(60));
+  intercom.send_mutes_ahead(TrueTime{} + options.mutes_ahead_until, Random(options.seed).fork(61));
   conductor.emplace(show, scenario, options.seed, plant, recorder.conductor(), &intercom);
 
   int sent = 0;

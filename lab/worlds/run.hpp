@@ -48,6 +48,9 @@ struct RunOptions {
   /// Until then, the sim's crew sends some requests again, seconds after their last words.
   Duration late_copies_until{};
 
+  /// Until then, some of that crew's mutes come while the controller is at long work. It needs `threads` to be 1.
+  Duration mutes_ahead_until{};
+
   /// In the sim: at these times, if any request still waits, the crew compares the boxes with the show. See BoxRound.
   std::vector<Duration> box_rounds{};
 

@@ -46,6 +46,7 @@ inline constexpr auto kOptions = std::to_array<Option>({
     {"--outputs", &Draws::outputs, 0.5, "", "The crew also mutes, trims, inverts and locks outputs, and sounds tones"},
     {"--restores", &Draws::restores, 0.5, "", "The crew also labels, backs up and restores"},
     {"--feeds", &Draws::feeds, 0.2, "", "A device also takes in a feed from another clock", 771'000'000},
+    {"--mutes-ahead", &Draws::mutes_ahead, 0.6, "--outputs", "Mutes pass the controller's long work", 780'000'000},
 });
 
 /// `draws`, and the further options that the seed draws. The night is the one that the seed has with those flags.

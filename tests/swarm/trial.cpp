@@ -34,6 +34,7 @@ Result<checker::Report> play(const show::Show& show, const Schedule& schedule, s
              .seed = seed,
              .threads = 1,
              .late_copies_until = draws.copies ? schedule.healed : 0s,
+             .mutes_ahead_until = draws.mutes_ahead ? schedule.healed : 0s,
              .box_rounds = {schedule.healed + 5s, schedule.healed + 7s, schedule.healed + 9s, schedule.healed + 11s}},
             &unanswered);
       })

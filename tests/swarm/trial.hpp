@@ -26,13 +26,14 @@ struct Draws {
   bool splits = false;   ///< with `stores`: an apply reaches some nodes, and the next store hears only the others
   bool copies = false;   ///< the crew sends late copies of its requests, and arms relative edits
   bool forks = false;    ///< with `stores`: parts of the plant are founded apart, and the crew keeps a side or resets
-  bool two_stores = false;  ///< a second controller has a store of its own
-  bool ranges = false;      ///< the crew also swaps, delays and removes parts of routes
-  bool outputs = false;     ///< the crew also sets outputs' settings, and sounds tones
-  bool venues = false;      ///< with `edits`: files name other venues
-  bool restores = false;    ///< the crew also labels, backs up and restores
-  bool armed = false;       ///< the crew also arms changes for a given time
-  bool backups = false;     ///< some routes have a backup source, and their desks fail
+  bool two_stores = false;   ///< a second controller has a store of its own
+  bool ranges = false;       ///< the crew also swaps, delays and removes parts of routes
+  bool outputs = false;      ///< the crew also sets outputs' settings, and sounds tones
+  bool venues = false;       ///< with `edits`: files name other venues
+  bool restores = false;     ///< the crew also labels, backs up and restores
+  bool armed = false;        ///< the crew also arms changes for a given time
+  bool mutes_ahead = false;  ///< with `outputs`: mutes pass the controller's long work
+  bool backups = false;      ///< some routes have a backup source, and their desks fail
 
   /// Likewise, the plant has keys, and they are changed once or twice.
   bool keys = false;
