@@ -192,6 +192,7 @@ Each bug has a page in [bugs/](bugs/README.md). [detailed-rules/](detailed-rules
 | [after-the-eight-causes](after-the-eight-causes.md) | The fresh nights, the older cases and the size, once the guesses were gone |
 | [sorting-failed-nights](sorting-failed-nights.md) | Each failed night is `wrong` or `late`, and what the wrong ones came to |
 | [last-wrong-nights](last-wrong-nights.md) | The wrong nights that were left, most of them the checker's, and the full sweep |
+| [one-build-sweep](one-build-sweep.md) | False `superseded` outcomes, three promises that had become limits, and the sweep on one build |
 
 ## Checks and reviews
 
