@@ -507,18 +507,21 @@ class Replay {
     });
   }
 
-  /// Whether the outputs play the same with that version as without, so that no listener can tell when it is taken.
+  /// Whether the outputs play the same with that version as with the one before, so that no listener can tell when it
+  /// is taken. An earlier version that the table lacks too is owed only by its own acknowledgement.
   bool leaves_the_sound(const Tenure& tenure, const Request& apply) const {
     const TableState& table = *tenure.owed;
     if (table.is_blank || is_born_again(context_, table.version, apply.version, {false, tenure.device})) return false;
-    const ShowChange change(context_.versions, table.show, apply.head.scene, tenure.device);
+    const evidence::NameKey earlier = show_before(context_, apply.version);
+    const ShowChange change(context_.versions, earlier, apply.head.scene, tenure.device);
+    const ShowChange no_change(context_.versions, earlier, earlier, tenure.device);
     const auto is_altered = [&](StreamId stream) {
       return change.alters(stream) || is_born_again(context_, table.version, apply.version, {true, stream});
     };
     const auto is_left = [&](const Feed& it) {
-      return change.part_that_fits(it) == it && !it.either_source(is_altered);
+      return change.part_that_fits(it) == no_change.part_that_fits(it) && !it.either_source(is_altered);
     };
-    const ShowVersion& before = context_.versions.at(table.show);
+    const ShowVersion& before = context_.versions.at(earlier);
     const ShowVersion& after = context_.versions.at(apply.head.scene);
     return before.patch_of(tenure.device) == after.patch_of(tenure.device) &&
            before.delay_of(tenure.device) == after.delay_of(tenure.device) &&

@@ -51,11 +51,12 @@ def test_a_rack_takes_only_the_try_of_the_store_that_it_has_attached_to(tmp_path
         assert_caught(forged, UNASKED)
 
 
-@pytest.mark.parametrize("drops_its_route", [False, True])
+@pytest.mark.parametrize("drops_its_route", [None, "it", "a pending apply before it", "an acknowledged apply before it"])
 def test_a_version_may_wait_behind_a_pending_request_only_if_it_leaves_the_sound_as_it_is(tmp_path, drops_its_route):
     narrow = SHOW.replace("outputs = 2", "outputs = 2, keeper = false")
     wide = narrow.replace('"dj", from = "desk", channels = 1', '"dj", from = "desk", channels = 2')
     last = narrow.replace('to = ["amp", "wedge"]', 'to = "wedge"' if drops_its_route else 'to = ["wedge", "amp"]')
+    narrow = narrow if drops_its_route in (None, "it") else last
     waiting = [add(3.2, "dj").replace("output = 1", "output = 2, first_channel = 2"),
                crew(3.4, "delay-route", ', node = "amp", output = 2, delay_samples = 96')]
     events = [AWAY, *waiting, APPLY % (7, "narrow"), APPLY % (7.5, "last"), add(9, "click").replace("output = 1", "output = 2")]
@@ -63,8 +64,8 @@ def test_a_version_may_wait_behind_a_pending_request_only_if_it_leaves_the_sound
     # The rack was in touch, and ran the last version at once. Only its mailbox stood still.
     forged.remove("conductor", forged.find("conductor", "link-fault") + forged.find("conductor", "fault-ended"))
     forged.find("amp", "runs", 7)[0][0] = round(7.52 * SECOND)
-    if drops_its_route:
-        answer_at(forged, 7.5, 7.6)
+    if drops_its_route in ("it", "an acknowledged apply before it"):
+        answer_at(forged, 7.5 if drops_its_route == "it" else 7, 7.6)
         assert_caught(forged, UNASKED)
     else:
         forged.check().assert_holds("play", "ack")
