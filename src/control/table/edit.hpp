@@ -12,12 +12,12 @@ namespace corvane::control {
 using Edits = google::protobuf::RepeatedPtrField<proto::Edit>;
 
 struct EditResult {
-  std::vector<bool> set;         ///< for each output, whether an edit set it, even to what it had
-  std::vector<bool> sourced;     ///< the same, leaving out changes of delay
-  std::string trouble{};         ///< for people: why the first edit that could not be carried out in full could not
-  bool met_a_lock = false;       ///< that is why
+  std::vector<bool> set;      ///< for each output, whether an edit set it, even to what it had
+  std::vector<bool> sourced;  ///< the same, leaving out changes of delay
+  std::string trouble{};      ///< for people: why the first edit that could not be carried out in full could not
+  bool met_a_lock = false;    ///< that is why
   std::vector<SettingBits> adjusted{};  ///< for each output, the settings that an edit set
-  std::string left_out{};        ///< for people: the locked outputs that a recall would have changed
+  std::string left_out{};               ///< for people: the locked outputs that a recall would have changed
 };
 
 /// Runs them in order, leaving out those that cannot be carried out. `table` only describes the streams and the device.
