@@ -1324,6 +1324,7 @@ components:
         output: *ordinal
         stream: *maybe
         first_packet: { type: integer }
+        last_packet: { type: integer, description: "Only if several gaps are told as one. The `packets` lie between the first and this" }
         packets: *count
         cause: { enum: [lost, late, overrun, muted, wrong-stream, realigned, waiting, no-table] }
         count: *count

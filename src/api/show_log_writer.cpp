@@ -6,6 +6,7 @@ namespace corvane::api {
 namespace {
 
 constexpr std::chrono::milliseconds kBetweenTries{250};
+constexpr std::size_t kBytesAtOnce = 16'384;
 
 std::string loss_of(std::size_t entries) {
   return fmt::format(R"({{"time":null,"kind":"entries-lost","count":{},"local_time":null}})", entries);
@@ -30,11 +31,12 @@ void ShowLogWriter::run(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   while (changed_.wait(lock, stop, [this] { return !waiting_.empty(); })) {
     const std::size_t dropped = std::exchange(dropped_, 0);
-    const std::string line = std::move(waiting_.front());
-    waiting_.pop_front();
+    std::string lines = std::move(waiting_.front());
+    for (waiting_.pop_front(); !waiting_.empty() && lines.size() < kBytesAtOnce; waiting_.pop_front())
+      lines.append(1, '\n').append(waiting_.front());
     lock.unlock();
     if (dropped > 0 && !write(loss_of(dropped), stop)) return;
-    if (!write(line, stop)) return;
+    if (!write(lines, stop)) return;
     syncer_.add(file_.paths());
     if (const std::optional<Error> error = syncer_.take_error()) spdlog::warn("{}", error->message);
     lock.lock();

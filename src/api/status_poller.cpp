@@ -24,6 +24,7 @@ void remember_gap(std::deque<StatusPoller::RecentGap>& list, const control::Devi
     if (earlier.output != gap.output || earlier.stream != gap.stream || earlier.cause != gap.cause) continue;
     if (earlier.first + earlier.packets != gap.first) break;
     earlier.packets += gap.packets;
+    each.incident.last_of_several = news.incident.last_of_several;
     return;
   }
   remember(list, {news.incident});

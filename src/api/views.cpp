@@ -154,6 +154,7 @@ Json view_of(const show::Show& show, const control::DeviceIncident& incident) {
                  }};
   Json view{{"device", show.nodes[incident.node].name}, {"time", json_of(incident.incident.at)}};
   view.update(std::visit(detail, incident.incident.what));
+  if (const auto& last = incident.incident.last_of_several) view["last_packet"] = *last;
   return view;
 }
 

@@ -28,6 +28,9 @@ struct Challenge {
   bool operator==(const Challenge&) const = default;
 };
 
+/// As Poll::gap_interval, this says that the plant has a storm of gaps. A device tells its gaps this often anyway.
+inline constexpr Duration kStormInterval = 200ms;
+
 /// From a controller. A device answers any with its Status, but heeds `incidents_taken` only if `device` is its life.
 struct Poll {
   Challenge challenge;

@@ -58,7 +58,7 @@ CORVANE_FIELDS(Health, clock, carrier, routes, sound_system, lane_takeovers, lin
 CORVANE_FIELDS(CarrierChanged, leg, up);
 CORVANE_FIELDS(IncidentsLost, count);
 CORVANE_CHOICES(decltype(Incident::what), powered_up, clock, carrier, gap, lost);
-CORVANE_FIELDS(Incident, at, what);
+CORVANE_FIELDS(Incident, at, what, last_of_several);
 CORVANE_FIELDS(SavedGaps, receiver, gaps);
 CORVANE_FIELDS(timing::PortFault, kind, domain);
 CORVANE_FIELDS(PortReport, carrier, answered, bits_in, bits_out, untrusted_growth, fault, card_has_failed);

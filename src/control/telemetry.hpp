@@ -119,6 +119,9 @@ struct IncidentsLost {
 struct Incident {
   std::optional<ShowTime> at;  ///< empty while the device had no show time
   std::variant<PoweredUp, timing::ClockStatus, CarrierChanged, media::Gap, IncidentsLost> what;
+
+  /// If set, a gap's packets are not all in a row: they lie between its first and this. See IncidentLog::is_in_storm.
+  std::optional<media::PacketNumber> last_of_several{};
 };
 
 /// On a device's disk, while no controller takes them.

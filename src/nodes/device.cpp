@@ -361,6 +361,7 @@ void Device::take_findings() {
   MediaEngine::Findings& findings = engine_.findings();
   auto& log = keeper_->logbook();
   if (engine_.standby()) log.note_lane_takeovers(engine_.standby()->takeovers());
+  if (findings.gaps_can_wait != log.is_in_storm) findings.gaps_can_wait = log.is_in_storm;
   const std::uint64_t lost = findings.gaps_lost.get();
   log.note_lost(lost - std::exchange(gaps_lost_, lost));
   for (; differing_copies_ < findings.differing_copies.get(); ++differing_copies_) log.note_differing_copy();

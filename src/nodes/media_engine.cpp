@@ -235,7 +235,8 @@ media::HandOver MediaEngine::play(media::Block block) {
 void MediaEngine::gap(const media::Stream& stream, const media::Gap& gap) {
   reporter_.gap(stream, gap);
   if (!findings_.gaps.push(gap)) findings_.gaps_lost.add(1);
-  platform_.wake_control();
+  const bool has_room = findings_.gaps.write_available() > Findings::kMostGaps * 3 / 4;
+  if (!findings_.gaps_can_wait || !has_room) platform_.wake_control();
 }
 
 }  // namespace corvane::nodes

@@ -55,8 +55,11 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
 
   /// What the engine has found. The same has gone to its reporter.
   struct Findings {
-    boost::lockfree::spsc_queue<media::Gap, boost::lockfree::capacity<2048>> gaps;
-    Relaxed<std::uint64_t> gaps_lost;  ///< for want of room in `gaps`
+    static constexpr std::size_t kMostGaps = 2048;
+
+    boost::lockfree::spsc_queue<media::Gap, boost::lockfree::capacity<kMostGaps>> gaps;
+    Relaxed<std::uint64_t> gaps_lost;         ///< for want of room in `gaps`
+    std::atomic<bool> gaps_can_wait = false;  ///< for control's next turn. Control sets it
     Relaxed<std::uint64_t> differing_copies;
     std::atomic<bool> has_stats = false;  ///< for Receiver::take_stats(). Control clears it
   };

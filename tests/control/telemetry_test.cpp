@@ -11,7 +11,10 @@ class Telemetry : public AtTheDesk {
     model.on_event = [this](const Event& event) {
       const auto* told = std::get_if<DeviceIncident>(&event);
       if (!told) return;
-      if (const auto* gap = std::get_if<media::Gap>(&told->incident.what)) gaps.push_back(*gap);
+      if (const auto* gap = std::get_if<media::Gap>(&told->incident.what)) {
+        gaps.push_back(*gap);
+        last_packets.push_back(told->incident.last_of_several.value_or(gap->first + gap->packets - 1));
+      }
       if (const auto* more = std::get_if<IncidentsLost>(&told->incident.what)) lost += more->count;
     };
   }
@@ -26,6 +29,7 @@ class Telemetry : public AtTheDesk {
   }
 
   std::vector<media::Gap> gaps;
+  std::vector<media::PacketNumber> last_packets;  ///< of each of those
   std::uint64_t lost = 0;
 };
 
@@ -208,9 +212,35 @@ TEST(GapPace, AsksLessOfEachDeviceTheMoreHaveGapsAndNothingOfHundreds) {
   };
   EXPECT_EQ(interval_with(10, 5s), 20ms);
   EXPECT_EQ(interval_with(40, 5s), 80ms);
-  EXPECT_EQ(interval_with(600, 5s), 0ms);
-  EXPECT_EQ(interval_with(1, 6s), 0ms);
+  EXPECT_EQ(interval_with(600, 5s), kStormInterval);
+  EXPECT_EQ(interval_with(1, 6s), kStormInterval);
   EXPECT_EQ(interval_with(1, 7s), 20ms);
+}
+
+TEST_F(Telemetry, AStormOfGapsIsToldWholeInAFewIncidentsASecondAndSeldomSaved) {
+  constexpr media::OutputId kOutputs = 40;
+  constexpr media::PacketNumber kPackets = 4000;
+  std::size_t before = 0;
+  std::size_t saves = 0;
+  for (media::PacketNumber first = 0; first < kPackets; first += 10) {
+    if (first == 1000) std::tie(before, saves) = std::pair(gaps.size(), model.node(0).disk.past.size());
+    for (media::OutputId output = 0; output < kOutputs; ++output)
+      logbook().note_gap({.output = output, .first = first, .packets = 3});
+    model.run_for(10ms);
+  }
+  // In those 3 s there were 12,000 gaps. GapPace calls it a storm at 2,000 in a second.
+  EXPECT_LE(gaps.size() - before, 3 * 2000);
+  EXPECT_LE(model.node(0).disk.past.size() - saves, 3 * 5);
+  model.run_for(1s);
+  EXPECT_EQ(lost, 0);
+  std::vector<media::PacketNumber> next(kOutputs);
+  for (std::size_t each = 0; each < gaps.size(); ++each) {
+    const media::Gap& gap = gaps[each];
+    EXPECT_EQ(gap.first, next[gap.output]);
+    EXPECT_EQ(gap.packets, (last_packets[each] - gap.first) / 10 * 3 + 3);
+    next[gap.output] = last_packets[each] + 8;
+  }
+  EXPECT_EQ(next, std::vector(kOutputs, kPackets));
 }
 
 TEST_F(Telemetry, AnOutageWithNoEndIsSavedOnlyAFewTimesASecond) {

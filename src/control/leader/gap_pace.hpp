@@ -6,6 +6,7 @@
 
 #include "base/ids.hpp"
 #include "base/time.hpp"
+#include "control/messages.hpp"
 
 namespace corvane::control {
 
@@ -14,28 +15,34 @@ class GapPace {
  public:
   void note_gap(Uid device, LocalTime now) {
     if (now - counted_from_ >= kWindow) {
-      counted_before_ = now - counted_from_ < 2 * kWindow ? devices_.size() : 0;
+      before_ = now - counted_from_ < 2 * kWindow ? needed() : 0ns;
       counted_from_ = now;
       devices_.clear();
+      gaps_ = 0;
     }
+    ++gaps_;
     devices_.insert(device);
   }
 
   /// See Poll::gap_interval.
   Duration interval() const {
-    const Duration shared = kBetweenStatuses * static_cast<std::int64_t>(std::max(counted_before_, devices_.size()));
-    return shared > kLongest ? 0ns : std::max(shared, kShortest);
+    const Duration shared = std::max({before_, needed(), kShortest});
+    return shared > kLongest ? kStormInterval : shared;
   }
 
  private:
+  Duration needed() const { return gaps_ > kMostGaps ? kStormInterval : kBetweenStatuses * std::ssize(devices_); }
+
   static constexpr Duration kWindow = 1s;
   static constexpr Duration kBetweenStatuses = 2ms;  ///< of the whole plant
   static constexpr Duration kShortest = 20ms;
-  static constexpr Duration kLongest = 100ms;  ///< a device tells its gaps every 200 ms anyway
+  static constexpr Duration kLongest = 100ms;
+  static constexpr std::size_t kMostGaps = 2000;  ///< in a window
 
   LocalTime counted_from_;
   std::unordered_set<Uid> devices_;
-  std::size_t counted_before_ = 0;
+  std::size_t gaps_ = 0;
+  Duration before_{};  ///< what the last window needed
 };
 
 }  // namespace corvane::control

@@ -21,6 +21,8 @@ constexpr Duration kQuickSaveCosts = 1s;
 constexpr Duration kOutageEnded = 15ms;
 /// Steady loss is many short outages, which must not each cost a status and a save.
 constexpr Duration kBetweenFlushes = 1s;
+/// Since a controller last said that there was one. The storm itself may make the controller slow.
+constexpr Duration kStormLasts = 2s;
 constexpr Duration kHealthInterval = 1s;
 /// While it is unconfirmed, or has incidents that no controller has taken.
 constexpr Duration kReminderInterval = 200ms;
@@ -53,7 +55,12 @@ void HealthReporter::hear(Uid controller, const Poll& poll) {
   if (poll.device != status().device) return;
   const std::uint64_t revision = incidents.gaps_revision();
   incidents.taken(poll.incidents_taken);
-  are_gaps_taken_ |= incidents.gaps_revision() != revision && incidents.has_only_new_gaps();
+  if (incidents.gaps_revision() != revision) {
+    incidents.is_in_storm = poll.gap_interval >= kStormInterval;
+    incidents.is_being_taken = true;
+    storm_ends_ = last_status_ + kStormLasts;
+    are_gaps_taken_ |= incidents.has_only_new_gaps();
+  }
   gap_interval_ = poll.gap_interval;
   changed_ |= std::exchange(status().catch_up, poll.catch_up) != poll.catch_up;
 }
@@ -70,6 +77,10 @@ LocalTime HealthReporter::note_gaps(LocalTime now) {
   if (incidents.has_gaps()) {
     if (!last_gap_ || now - *last_gap_ > kHealthInterval) gaps_since_ = now;
     last_gap_ = now;
+  }
+  if (incidents.has_gaps() && incidents.is_in_storm) {
+    save_gaps_at_ = std::min(save_gaps_at_, now + kSaveGapsAfter);
+  } else if (incidents.has_gaps()) {
     flush_at_ = std::max(now + kOutageEnded, flush_after_.value_or(now));
     tell_gaps_at_ = std::min(tell_gaps_at_, now + (now - gaps_since_));
     if (gap_interval_ > 0ns && !status().is_large()) show_gaps_at_ = last_status_ + gap_interval_;
@@ -85,6 +96,7 @@ LocalTime HealthReporter::note_gaps(LocalTime now) {
 
 LocalTime HealthReporter::run(LocalTime now, const std::optional<Timeline>& clock) {
   if (!next_health_) next_health_ = now + from_seconds(phase_ * seconds(kHealthInterval));
+  if (now >= storm_ends_) incidents.is_in_storm = incidents.is_being_taken = false;
   LocalTime flush_due = flush_at_;
   if (now >= flush_at_) {
     flush_at_ = LocalTime::never();

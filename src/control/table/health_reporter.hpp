@@ -81,7 +81,8 @@ class HealthReporter {
   LocalTime quick_saves_paid_at_;
   LocalTime quick_saves_from_;  ///< a controller has taken gaps lately
   LocalTime tell_gaps_at_ = LocalTime::never();
-  Duration gap_interval_{};                      ///< from the last Poll
+  Duration gap_interval_{};  ///< from the last Poll
+  LocalTime storm_ends_;
   LocalTime show_gaps_at_ = LocalTime::never();  ///< as open, so that a power cut takes little of them
   LocalTime last_status_;                        ///< a report, or one that only showed open gaps
   LocalTime flush_at_ = LocalTime::never();      ///< when the outage counts as ended, unless it has another piece

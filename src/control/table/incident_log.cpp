@@ -30,14 +30,19 @@ void IncidentLog::note_carrier(Leg leg, bool up) {
 }
 
 void IncidentLog::note_gap(const media::Gap& gap) {
-  // A long outage is reported piece by piece, and must not fill the book.
+  // A long outage is reported piece by piece, and must not fill the log. Nor must steady loss.
+  const bool joins_all = is_in_storm || (is_being_taken && incidents_.size() >= kCapacity / 2);
   for (std::size_t i = incidents_.size(); i > told_; --i) {
     auto* earlier = std::get_if<media::Gap>(&incidents_[i - 1].what);
     if (!earlier || earlier->output != gap.output) continue;
-    if (earlier->stream != gap.stream || earlier->cause != gap.cause ||
-        earlier->first + earlier->packets != gap.first) {
+    if (earlier->stream != gap.stream || earlier->cause != gap.cause) {
+      if (joins_all) continue;
       break;
     }
+    std::optional<media::PacketNumber>& last = incidents_[i - 1].last_of_several;
+    const media::PacketNumber next = last ? *last + 1 : earlier->first + earlier->packets;
+    if (gap.first < next || (gap.first > next && !joins_all)) break;
+    if (last || gap.first > next) last = gap.first + gap.packets - 1;
     earlier->packets += gap.packets;
     ++gaps_revision_;
     return;
@@ -74,8 +79,9 @@ std::vector<Incident> IncidentLog::gaps() const {
 bool IncidentLog::has_gaps() const { return std::ranges::any_of(incidents_, is_gap); }
 
 bool IncidentLog::has_only_new_gaps() const {
-  return told_ == 0 && !incidents_.empty() && incidents_.size() < kIncidentsAtOnce &&
-         std::ranges::all_of(incidents_, is_gap);
+  const bool can_wait = is_in_storm ? forgotten_ >= report_end_ && incidents_.size() < kCapacity - kIncidentsAtOnce
+                                    : incidents_.size() < kIncidentsAtOnce;
+  return told_ == 0 && !incidents_.empty() && can_wait && std::ranges::all_of(incidents_, is_gap);
 }
 
 void IncidentLog::restore(const std::vector<Incident>& gaps) {
@@ -102,6 +108,7 @@ void IncidentLog::describe(Status& status, bool tells_more) {
   health_.routes.insert(health_.routes.end(), unselected.begin(), unselected.end());
   status.health.unselected_sources = std::move(unselected);
   status.differing_copies = differing_copies_;
+  if (tells_more && forgotten_ >= report_end_) report_end_ = forgotten_ + incidents_.size();
   if (tells_more) told_ = std::min(incidents_.size(), kIncidentsAtOnce);
   status.first_incident = forgotten_;
   status.incidents.assign(incidents_.begin(), incidents_.begin() + static_cast<std::ptrdiff_t>(told_));

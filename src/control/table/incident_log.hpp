@@ -16,6 +16,14 @@ class IncidentLog {
 
   explicit IncidentLog(std::size_t outputs);
 
+  /// In a storm, all of an output's gaps since it last told of them become one incident, and need no turn of their own.
+  /// So the work of the device and the controller does not grow with the gaps. See journal/overload.md.
+  bool is_in_storm = false;
+
+  /// While a controller takes its gaps, a log that is half full joins them too. With none it fills, and then needs no
+  /// more saves.
+  bool is_being_taken = false;
+
   /// Incidents from now on happen at this time.
   void note_time(std::optional<ShowTime> time) { time_ = time; }
   void note_clock(const timing::ClockStatus& status);
@@ -34,7 +42,7 @@ class IncidentLog {
   /// The gaps that no controller has taken, and a number that changes whenever they do.
   std::vector<Incident> gaps() const;
   bool has_gaps() const;
-  /// Whether it has a few gaps that it has not told, and nothing else.
+  /// Whether it has only gaps that can wait for the next report: a few, or in a storm any that came since the last.
   bool has_only_new_gaps() const;
   std::uint64_t gaps_revision() const { return gaps_revision_; }
 
@@ -55,7 +63,8 @@ class IncidentLog {
   Health health_;
   std::vector<Incident> incidents_;
   std::uint64_t forgotten_ = 0;
-  std::size_t told_ = 0;  ///< a controller may have these already, so they no longer change
+  std::size_t told_ = 0;          ///< a controller may have these already, so they no longer change
+  std::uint64_t report_end_ = 0;  ///< counts the incidents until the last report began, which may take many statuses
   std::uint64_t lost_ = 0;
   std::uint64_t gaps_revision_ = 0;
   std::uint64_t differing_copies_ = 0;
