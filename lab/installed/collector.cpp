@@ -1,11 +1,14 @@
 #include "installed/collector.hpp"
 
+#include <sys/resource.h>
+
 #include "rig/record_ring.hpp"
 
 namespace corvane::installed {
 namespace {
 
 constexpr Duration kRound = 20ms;
+constexpr int kNiceness = -15;  ///< each thread keeps up with the logs of hundreds of nodes, or their rings fill
 constexpr std::size_t kNodesForEachThread = 200;
 
 /// A switch that keeps no time has no records but of harm, so nothing else would close the last run of those.
@@ -20,7 +23,8 @@ Collector::Collector(NativePlant& plant, worlds::Recorder* recorder, rig::Latest
   for (std::size_t first = 0; first < count; ++first) {
     threads_.emplace_back([=, this](const std::stop_token& stop) {
       pthread_setname_np(pthread_self(), "collector");
-      os::keep_to(plant_.parts().cores.ordinary);
+      os::keep_to(plant_.parts().cores.writers);
+      setpriority(PRIO_PROCESS, gettid(), kNiceness);
       for (std::size_t round = 1; !stop.stop_requested(); ++round, std::this_thread::sleep_for(kRound)) {
         if (first == 0) collect_from_switches();
         for (std::size_t node = first; node < files_.size(); node += count) {

@@ -15,6 +15,8 @@ namespace {
 constexpr std::size_t kFewestCoresToDivide = 8;
 constexpr std::size_t kCoresForEachOfANetworks = 8;
 constexpr std::size_t kFewestCoresToSpareOne = 16;
+constexpr std::size_t kFewestCoresToSpareMore = 20;
+constexpr std::size_t kCoresForWriters = 2;
 
 /// For a small plant. Every core beyond that is one more to wake, and one more that the host can take away.
 constexpr double kMostCoresForEachBusyCore = 4;
@@ -22,7 +24,8 @@ constexpr double kMostCoresForEachBusyCore = 4;
 /// What the processes cost, in cores. See journal/installed-rehearsal.md.
 constexpr double kCoresOfAnIdleHost = 0.004;
 constexpr double kSecondsForATurn = 22e-6;
-constexpr double kTurnsInEachLatency = 5;  ///< a host's turns come more often as its latency shortens
+constexpr double kSecondsForAnInterrupt = 40e-6;  ///< lanes share one each millisecond, and any other turn has its own
+constexpr double kTurnsInEachLatency = 5;         ///< a host's turns come more often as its latency shortens
 constexpr double kSecondsForAHostsFrame = 1.3e-6;
 constexpr double kCoresOfAnIdleSwitch = 0.01;
 constexpr double kSecondsForASwitchsFrame = 0.4e-6;
@@ -32,6 +35,9 @@ constexpr double kSwitchsPeak = 1.4;
 
 /// For all that the devices will wait for.
 constexpr os::Priority kBootsFirst{2};
+
+constexpr os::Priority kDesksPriority{static_cast<int>(os::Priority::host) + 1};
+constexpr os::Priority kSendersPriority{static_cast<int>(os::Priority::host) + 2};
 
 bool has_lanes_or_clock(const show::Node& node) {
   return node.role == show::Role::device || node.role == show::Role::grandmaster;
@@ -44,7 +50,7 @@ os::Priority priority_of(const show::Show& show, NodeId node, double frames) {
   if (role == show::Role::controller) return os::Priority::conductor;
   if (role == show::Role::network_switch) return os::Priority::network_switch;
   if (rig::Settings::only_listens(show, node)) return os::Priority::host;
-  return os::Priority{static_cast<int>(os::Priority::host) + (frames >= kFramesOfADesk ? 1 : 2)};
+  return frames >= kFramesOfADesk ? kDesksPriority : kSendersPriority;
 }
 
 /// A sender takes a turn for each packet of its audio stream that has the shortest.
@@ -79,6 +85,8 @@ class Planner {
     const bool has_own = show_.nodes.size() > kFewNodes && cores.size() >= kFewestCoresToSpareOne;
     std::vector<os::Core> for_controllers{has_own ? take(1).front() : launcher.front()};
     if (has_own) loads_[for_controllers.front()] = std::numeric_limits<double>::infinity();
+    plan_.writers = plan_.services = plan_.ordinary;
+    if (has_own && cores.size() >= kFewestCoresToSpareMore) set_aside(take(kCoresForWriters), for_controllers.front());
     if (!has_own) for_controllers.insert(for_controllers.end(), cores.begin(), cores.end());
     plan_.booting.assign(cores.begin(), cores.end());
     plan_.background = plan_.booting;
@@ -105,14 +113,28 @@ class Planner {
       // A standby seldom wakes, and then the kernel finds it an idle core.
       place.standby = plan_.booting;
       std::erase(place.standby, place.cores.front());
+      // What a standby reads, its first lane must read again. On full cores that would leave less for every first lane.
+      const bool reads_little = place.priority == kSendersPriority;
+      place.standby_priority = reads_little ? place.priority : kControlPriority;
     }
   }
 
  private:
+  /// An ordinary thread waits long on a busy core, and once it has starved the kernel stops that core's lanes for 50
+  /// ms.
+  void set_aside(std::span<const os::Core> cores, os::Core controllers) {
+    for (const os::Core core : cores) loads_[core] = std::numeric_limits<double>::infinity();
+    plan_.writers = plan_.launcher;
+    plan_.writers.insert(plan_.writers.end(), cores.begin(), cores.end());
+    plan_.services = plan_.writers;
+    plan_.services.push_back(controllers);
+  }
+
   double load_of_host(NodeId node) const {
+    const double sending = sending_turns_per_second(show_, node);
     const double reading = kTurnsInEachLatency / seconds(show::latency_of(show_, show_.nodes[node]));
-    return kCoresOfAnIdleHost + kSecondsForATurn * std::max(reading, sending_turns_per_second(show_, node)) +
-           kSecondsForAHostsFrame * frames_[node];
+    return kCoresOfAnIdleHost + kSecondsForATurn * std::max(reading, sending) +
+           kSecondsForAnInterrupt * std::max(0.0, sending - 1000) + kSecondsForAHostsFrame * frames_[node];
   }
 
   void pin_switches(std::vector<SwitchGroup> groups, std::span<const os::Core> cores) {
@@ -155,7 +177,7 @@ CorePlan::Place CorePlan::place_to_boot(const show::Show& show, NodeId node) con
 
 CorePlan share_all_cores(const show::Show& show, std::span<const os::Core> cores) {
   const std::vector<os::Core> all(cores.begin(), cores.end());
-  return {std::vector(show.nodes.size(), CorePlan::Place{all}), all, all, all, all, all};
+  return {std::vector(show.nodes.size(), CorePlan::Place{all}), all, all, all, all, all, all, all};
 }
 
 CorePlan plan_cores(const show::Show& show, std::span<const SwitchGroup> groups, std::span<const os::Core> cores,

@@ -26,6 +26,7 @@ struct CorePlan {
     std::vector<os::Core> cores;
     os::Priority priority = os::Priority::ordinary;
     std::vector<os::Core> standby{};  ///< for a device's second lane. If empty, the device shares out `cores` itself
+    os::Priority standby_priority = os::Priority::ordinary;
   };
 
   /// Where a process starts and reads its show. It does that below all that have booted, since on a box of its own it
@@ -36,6 +37,8 @@ struct CorePlan {
   std::vector<os::Core> booting;     ///< for hosts, and later for all of a node's threads that `places` does not pin
   std::vector<os::Core> background;  ///< for the rest of a host's boot
   std::vector<os::Core> ordinary;    ///< all but the switches', where a thread in the kernel would hold a switch up
+  std::vector<os::Core> writers;     ///< for the ordinary threads of hosts that have booted, and of the launcher
+  std::vector<os::Core> services;    ///< for a controller's API and store
   std::vector<os::Core> launcher;    ///< no device runs there, if the machine has cores to spare
   std::vector<os::Core> all;         ///< that the plant uses
   std::optional<os::Core> spare{};   ///< for a switch whose own core stalls

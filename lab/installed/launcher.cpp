@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "installed/collector.hpp"
+#include "installed/host_threads.hpp"
 #include "installed/profiler.hpp"
 #include "installed/switch_mover.hpp"
 #include "rig/plant_requests.hpp"
@@ -75,6 +76,7 @@ class Launcher {
 
   void conduct() {
     const SwitchMover mover(plant_);
+    const HostThreads host_threads(plant_);
     const TrueTime end = TrueTime{} + parts_.scenario.duration;
     for (TrueTime now = clock_.now(); now < end && show_progress(now); now = clock_.now()) {
       for (const auto& [node, status] : board_.take_clock_news()) {

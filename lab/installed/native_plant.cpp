@@ -58,11 +58,12 @@ Result<> NativePlant::prepare(std::optional<RunClock> clock) {
     header.network = is_host(show.nodes[id].role) ? connection_of(id).network : -1;
     const CorePlan::Place& place = parts_.cores.places[id];
     const bool is_controller = show.nodes[id].role == Role::controller;
-    header.background = CoreSet(is_controller ? parts_.cores.ordinary : parts_.cores.background);
-    header.unpinned = CoreSet(is_controller ? parts_.cores.ordinary : parts_.cores.booting);
+    header.background = CoreSet(is_controller ? parts_.cores.services : parts_.cores.background);
+    header.unpinned = CoreSet(is_controller ? parts_.cores.services : parts_.cores.booting);
     header.cores = CoreSet(place.cores);
     header.standby = CoreSet(place.standby);
     header.priority = place.priority;
+    header.standby_priority = place.standby_priority;
     header.wants_samples = std::ranges::count(options.listen, id) > 0;
     header.power_up.file = parts_.scenario.inventory.first_file_with(id, show);
     ids_.push_back(id);
@@ -190,7 +191,8 @@ void NativePlant::power_on(NodeId id, const physics::PowerUp& power_up) {
   node.child.reset();
   node.has_power = true;
   ProbeChannel::Header& header = node.channel.header();
-  header.switch_turned = TrueTime{};
+  header.switch_worked = TrueTime{};
+  header.control = 0;
   header.power_up = power_up;
   header.power_up.at = clock_.to_machine(power_up.at);
   header.store = {power_up.disk, physics::draws(parts_.options.seed, Draw::disk, id, power_up.life)};

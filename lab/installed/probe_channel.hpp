@@ -87,6 +87,7 @@ class ProbeChannel {
     CoreSet cores;
     CoreSet standby;
     os::Priority priority{};
+    os::Priority standby_priority{};  ///< if it has cores of its own
     physics::PowerUp power_up;
     assembly::DiskFate store;  ///< of a controller
     std::atomic<int> process;  ///< and this after it
@@ -95,9 +96,10 @@ class ProbeChannel {
 
     // A host's process writes these.
     std::atomic<TrueTime> turned;  ///< control's latest turn
+    std::atomic<int> control;      ///< its thread, once that has its place
     std::atomic<bool> real_time;
 
-    std::atomic<TrueTime> switch_turned;    ///< the latest turn of the process of switches that has this channel first
+    std::atomic<TrueTime> switch_worked;    ///< when the process of switches that has this channel first last ran
     std::atomic<std::uint64_t> went_round;  ///< a switch's queues, in all its lives. See fabric::Transmitter
   };
 

@@ -53,8 +53,10 @@ class ChannelProbe final : public native::Probe {
     if (thread == 0) is_placed_ = true;
     if (header_.priority == os::Priority::ordinary) return;
     const bool gives_way = thread == 0 && hardware_.show.nodes[hardware_.node].role == show::Role::device;
-    header_.real_time = os::set_priority(gives_way ? kControlPriority : header_.priority);
+    const os::Priority own = thread == 2 && !header_.standby.empty() ? header_.standby_priority : header_.priority;
+    header_.real_time = os::set_priority(gives_way ? kControlPriority : own);
     if (!header_.standby.empty() || thread == 0) (thread == 2 ? header_.standby : header_.cores).enter();
+    if (gives_way) header_.control = gettid();
   }
 
   void before_turn(platform::Panel& panel) override {

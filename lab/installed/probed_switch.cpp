@@ -19,12 +19,31 @@ constexpr Duration kOrdersInterval = 2ms;
 /// A prime, so that a profile meets every port.
 constexpr std::uint32_t kFramesForEachTimed = 61;
 
+/// Shows the launcher that the process is running, also within the long turn that clears a backlog.
+class Heartbeat {
+ public:
+  explicit Heartbeat(ProbeChannel::Header& header) : header_(header) {}
+
+  void beat(TrueTime now) { header_.switch_worked.store(now, std::memory_order_relaxed); }
+
+  void note_frame() {
+    if (++frames_ % kFramesForEachBeat == 0) beat(native::machine_now());
+  }
+
+ private:
+  static constexpr std::uint32_t kFramesForEachBeat = 64;
+
+  ProbeChannel::Header& header_;
+  std::uint32_t frames_ = 0;
+};
+
 /// What all the modelled parts of one switch share.
 struct Context {
   const SharedRun& run;
   const physics::Sources& sources;
   const ProbeChannel& channel;
   switching::Enclosure& enclosure;
+  Heartbeat& heartbeat;
   TurnTimer* timer;  ///< of the process, if the run is profiled
 
   const show::Link& link_at(PortId port) const { return run.hardware.links[link_id(port)]; }
@@ -72,6 +91,7 @@ class HostCable final : SwitchSurroundings, evidence::Sink {
 
  private:
   void carry(PortId /*port*/, physics::Departure&& departure) override {
+    context_.heartbeat.note_frame();
     inbox_.receive(std::move(departure.frame), departure.arrives);
   }
   void tap(PortId /*port*/, TrueTime arrives, Bytes frame) override { tap_at(port_, arrives, frame); }
@@ -160,6 +180,7 @@ class ModelledHardware final : public switching::Hardware, SwitchSurroundings, e
   }
 
   void carry(PortId port, physics::Departure&& departure) override {
+    context_.heartbeat.note_frame();
     if (context_.timer != nullptr && ++carried_ % kFramesForEachTimed == 0 && departure.frame.is_media() &&
         context_.enclosure.outer_port(port) != nullptr)
       context_.timer->note_packet(native::machine_now() - departure.arrives);
@@ -226,11 +247,13 @@ Result<> SwitchProbes::run(std::vector<switching::SwitchPlan> plans, switching::
     }
   }
   std::optional<TurnTimer> timer = channels_.front().turn_timer(0);
+  ProbeChannel::Header& header = channels_.front().header();
+  Heartbeat heartbeat(header);
   options.make_hardware = [&](switching::Enclosure& enclosure, TrueTime now) {
-    const Context context{run_, *sources, *channel_of(enclosure.plan().node), enclosure, timer ? &*timer : nullptr};
+    const Context context{run_,      *sources,  *channel_of(enclosure.plan().node),
+                          enclosure, heartbeat, timer ? &*timer : nullptr};
     return std::make_unique<ModelledHardware>(context, now);
   };
-  ProbeChannel::Header& header = channels_.front().header();
   return switching::run_switches(std::move(plans), options, [&, has_place = false]() mutable {
     // It has booted below the nodes that are playing.
     if (!std::exchange(has_place, true) && header.priority != os::Priority::ordinary) {
@@ -240,7 +263,7 @@ Result<> SwitchProbes::run(std::vector<switching::SwitchPlan> plans, switching::
       os::sleep_lightly();
     }
     const TrueTime now = native::machine_now();
-    header.switch_turned.store(now, std::memory_order_relaxed);
+    heartbeat.beat(now);
     if (timer) timer->begin_turn(timer->last_began() + options.tick, now);
     return header.run_is_over || stop();
   });

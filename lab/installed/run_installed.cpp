@@ -23,7 +23,7 @@ Result<worlds::RunOutcome> run_installed(show::Show show, const std::filesystem:
   if (!recorder) return tl::unexpected(recorder.error());
 
   const std::set<NodeId> alone =
-      crew.rehearsal ? switches_stopped_by(show, scenario, options.seed) : all_switches(show);
+      crew.rehearsal ? switches_stopped_by(show, scenario, options.seed) : switches_to_stop_by_hand(show);
   const std::vector<SwitchGroup> groups = group_switches(show, alone);
   const CorePlan cores = plan_cores(show, groups, os::allowed_cores(), os::may_run_in_real_time());
   SwitchedPlant plant({show, scenario, options, crew, cores, source}, merge_groups(groups, alone, cores));

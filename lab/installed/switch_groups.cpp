@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "rig/demand.hpp"
+#include "rig/settings.hpp"
 #include "show/tree.hpp"
 
 namespace corvane::installed {
@@ -72,6 +73,14 @@ std::set<NodeId> all_switches(const show::Show& show) {
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
     if (is_switch(show.nodes[node])) switches.insert(node);
   }
+  return switches;
+}
+
+// With a process each, Stenholt's switches take twice the cores, and have none left to catch up after a stall.
+std::set<NodeId> switches_to_stop_by_hand(const show::Show& show) {
+  std::set<NodeId> switches = all_switches(show);
+  if (show.nodes.size() <= kFewNodes || rig::Settings::is_relaxed(show)) return switches;
+  std::erase_if(switches, [&](NodeId node) { return show::uplink_of(show, node, show.nodes[node].network); });
   return switches;
 }
 

@@ -25,4 +25,7 @@ std::vector<SwitchGroup> group_switches(const show::Show& show, const std::set<N
 
 std::set<NodeId> all_switches(const show::Show& show);
 
+/// Under `up`: all of them, but in a big plant at a short latency only each network's root.
+std::set<NodeId> switches_to_stop_by_hand(const show::Show& show);
+
 }  // namespace corvane::installed

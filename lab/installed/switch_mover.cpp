@@ -1,23 +1,12 @@
 #include "installed/switch_mover.hpp"
 
+#include "installed/spare_core.hpp"
 #include "installed/switch_groups.hpp"
 
 namespace corvane::installed {
 namespace {
 
 constexpr Duration kBetweenLooks = 500us;
-
-/// Even an idle switch takes a turn every 2 ms.
-constexpr Duration kPatience = 2500us;
-
-/// Longer than most stalls. If the core is still away, the switch is moved again.
-constexpr Duration kStay = 40ms;
-
-/// A switch that has been still for this long is frozen, and no core would help it.
-constexpr Duration kFrozen = kStay / 2;
-
-/// Of cores. The first may prove to be frozen, or only busy, just as another stalls. The spare has no room for more.
-constexpr std::size_t kMostAway = 2;
 
 }  // namespace
 
@@ -31,28 +20,24 @@ SwitchMover::SwitchMover(const NativePlant& plant) : plant_(plant) {
 void SwitchMover::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "mover");
   os::set_priority(os::Priority::usher);
-  for (TrueTime looked = native::machine_now(); !stop.stop_requested(); std::this_thread::sleep_for(kBetweenLooks)) {
+  SpareCore spare;
+  for (std::optional<os::Core> guest; !stop.stop_requested(); std::this_thread::sleep_for(kBetweenLooks)) {
     const TrueTime now = native::machine_now();
-    std::erase_if(away_until_, [&](const auto& away) {
-      if (now >= away.second) move(away.first, away.first);
-      return now >= away.second;
-    });
-    // After a pause of the whole machine, every switch is late and none is stalled.
-    if (now - std::exchange(looked, now) > kPatience) continue;
-    const std::optional<os::Core> home = find_stalled_core(now);
-    if (!home || away_until_.size() >= kMostAway) continue;
-    move(*home, *plant_.parts().cores.spare);
-    away_until_[*home] = now + kStay;
+    const std::optional<os::Core> last = std::exchange(guest, spare.choose_guest(now, last_work()));
+    if (guest == last) continue;
+    if (last) move(*last, *last);
+    if (guest) move(*guest, *plant_.parts().cores.spare);
   }
 }
 
-std::optional<os::Core> SwitchMover::find_stalled_core(TrueTime now) const {
+std::map<os::Core, TrueTime> SwitchMover::last_work() const {
+  std::map<os::Core, TrueTime> worked;
   for (const auto& [core, node] : switches_) {
     const ProbeChannel::Header& header = plant_.channel(node).header();
-    const Duration still = now - header.switch_turned.load(std::memory_order_relaxed);
-    if (header.process != 0 && still > kPatience && still < kFrozen && !away_until_.contains(core)) return core;
+    const TrueTime at = header.switch_worked.load(std::memory_order_relaxed);
+    if (header.process != 0 && at != TrueTime{}) worked[core] = std::max(worked[core], at);
   }
-  return std::nullopt;
+  return worked;
 }
 
 // A sleeper's timer stays on its old core, so it is woken too.
@@ -60,7 +45,7 @@ void SwitchMover::move(os::Core home, os::Core to) const {
   for (auto [each, end] = switches_.equal_range(home); each != end; ++each) {
     const ProbeChannel::Header& header = plant_.channel(each->second).header();
     const int process = header.process;
-    if (process != 0 && header.switch_turned.load() != TrueTime{} && os::keep_to({&to, 1}, process)) os::rouse(process);
+    if (process != 0 && header.switch_worked.load() != TrueTime{} && os::keep_to({&to, 1}, process)) os::rouse(process);
   }
 }
 

@@ -15,12 +15,11 @@ class SwitchMover {
 
  private:
   void run(const std::stop_token& stop);
-  std::optional<os::Core> find_stalled_core(TrueTime now) const;
+  std::map<os::Core, TrueTime> last_work() const;
   void move(os::Core home, os::Core to) const;
 
   const NativePlant& plant_;
   std::multimap<os::Core, NodeId> switches_;
-  std::map<os::Core, TrueTime> away_until_;  ///< the cores whose switches are on the spare
   std::jthread thread_;
 };
 

@@ -93,8 +93,10 @@ void SwitchedPlant::send_to_switch(NodeId host, PortId port, const physics::Orde
 Result<> SwitchedPlant::check(const show::Event& event) const {
   for (const NodeId node : switches_stopped_by(parts().show, event, {parts().options.seed})) {
     if (group_of(node).size() == 1) continue;
-    return fail("{} shares a process with other switches in this rehearsal; `corvane up --installed` can stop any",
-                parts().show.nodes[node].name);
+    return fail(
+        "{} shares a process with other switches in this run; `corvane up --installed` can stop any in "
+        "a plant of up to {} nodes, or at a latency of 50 ms or more",
+        parts().show.nodes[node].name, kFewNodes);
   }
   return {};
 }

@@ -108,6 +108,43 @@ TEST_F(Stenholt, SendersGoBeforeDesksAndDesksBeforeListeners) {
   EXPECT_GT(place_of(plan, "main-left-amp-01").priority, kControlPriority);
 }
 
+TEST_F(Stenholt, AStandbyThatReadsMuchTakesNoTimeFromAnyFirstLane) {
+  const CorePlan plan = plan_cores(show_, groups_for("quiet.toml"), cores(32), true);
+  for (const char* name : {"main-foh-b", "main-left-amp-01"}) {
+    EXPECT_LT(place_of(plan, name).standby_priority, place_of(plan, "main-left-amp-01").priority);
+    EXPECT_GE(place_of(plan, name).standby_priority, kControlPriority);
+  }
+  EXPECT_EQ(place_of(plan, "main-box-08").standby_priority, place_of(plan, "main-box-08").priority);
+}
+
+TEST_F(Stenholt, TheControllersApiAndStoreWaitBehindNoDevice) {
+  const CorePlan plan = plan_cores(show_, groups_for("quiet.toml"), cores(32), true);
+  ASSERT_FALSE(plan.services.empty());
+  for (NodeId node = 0; node < show_.nodes.size(); ++node) {
+    if (show_.nodes[node].role == show::Role::controller) continue;
+    for (const auto* used : {&plan.places[node].cores, &plan.places[node].standby})
+      EXPECT_EQ(std::ranges::find_first_of(*used, plan.services), used->end());
+  }
+}
+
+TEST_F(Stenholt, NoLaneSharesACoreWithTheThreadsThatWriteDisksAndLogs) {
+  const CorePlan plan = plan_cores(show_, groups_for("quiet.toml"), cores(32), true);
+  ASSERT_FALSE(plan.writers.empty());
+  for (const CorePlan::Place& place : plan.places) {
+    for (const auto* used : {&place.cores, &place.standby})
+      EXPECT_EQ(std::ranges::find_first_of(*used, plan.writers), used->end());
+  }
+}
+
+TEST_F(Stenholt, UnderUpOnlyItsRootsHaveProcessesToThemselvesAtAShortLatency) {
+  show_.latency = 100ms;
+  EXPECT_EQ(switches_to_stop_by_hand(show_), all_switches(show_));
+  show_.latency = 15ms;
+  const std::vector<SwitchGroup> groups = group_switches(show_, switches_to_stop_by_hand(show_));
+  EXPECT_TRUE(is_alone(groups, "core-red") && is_alone(groups, "core-blue"));
+  EXPECT_LT(groups.size(), 20);
+}
+
 TEST_F(Stenholt, ADeskThatSendsTheShortestPacketsHasFewerNeighboursThanItsTwin) {
   const CorePlan plan = plan_cores(show_, groups_for("quiet.toml"), cores(32), true);
   const auto tenants = [&](const char* desk) {
