@@ -59,7 +59,7 @@ Result<> NativePlant::prepare(std::optional<RunClock> clock) {
     const CorePlan::Place& place = parts_.cores.places[id];
     const bool is_controller = show.nodes[id].role == Role::controller;
     header.background = CoreSet(is_controller ? parts_.cores.services : parts_.cores.background);
-    header.unpinned = CoreSet(is_controller ? parts_.cores.services : parts_.cores.booting);
+    header.unpinned = CoreSet(is_controller ? parts_.cores.services : parts_.cores.ordinary);
     header.cores = CoreSet(place.cores);
     header.standby = CoreSet(place.standby);
     header.priority = place.priority;
