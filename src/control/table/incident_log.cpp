@@ -114,7 +114,8 @@ void IncidentLog::describe(Status& status, bool tells_more) {
   status.incidents.assign(incidents_.begin(), incidents_.begin() + static_cast<std::ptrdiff_t>(told_));
   status.open_gaps.clear();
   for (std::size_t each = told_; each < std::min(incidents_.size(), kIncidentsAtOnce); ++each) {
-    if (is_gap(incidents_[each])) status.open_gaps.push_back(incidents_[each]);
+    // Of joined gaps, a controller could not tell where those begin that it has yet to log.
+    if (is_gap(incidents_[each]) && !incidents_[each].last_of_several) status.open_gaps.push_back(incidents_[each]);
   }
 }
 

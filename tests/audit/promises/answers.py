@@ -206,13 +206,24 @@ class Answers:
     def judge_show_log(self):
         """Every gap that a device reported is in some controller's log, unless a power cut took it."""
         truth, logged = self.truth, collections.defaultdict(set)
+        joined = collections.defaultdict(set)
         for line in (line for path in truth.folder.glob("*.jsonl") for line in path.read_text().splitlines()):
             if '"gap"' in line and line.endswith("}") and line.count("{") == 1:
                 gap = json.loads(line)
-                logged[first_name(gap["device"]), gap["output"]].update(
-                    range(gap["first_packet"], gap["first_packet"] + gap["packets"]))
-        for receiver in RECEIVERS if logged else ():
+                output = first_name(gap["device"]), gap["output"]
+                if "last_packet" in gap:
+                    joined[output].add((gap["first_packet"], gap["last_packet"], gap["packets"], gap["cause"]))
+                else:
+                    logged[output].update(range(gap["first_packet"], gap["first_packet"] + gap["packets"]))
+        for receiver in RECEIVERS if logged or joined else ():
             gaps = [gap for life in truth.lives(receiver) if not life.said["renumbered"] for gap in life.said["gap"]]
+            for (_, output), entries in (each for each in joined.items() if each[0][0] == receiver):
+                for first, last, packets, cause in entries:
+                    # An entry stands for the gaps in its range only if it counts all their packets.
+                    missed = {packet for gap in gaps if gap[1] + 1 == output and gap[5] == cause
+                              for packet in range(max(first, gap[3]), min(last + 1, gap[3] + gap[4]))}
+                    if len(missed) <= packets:
+                        logged[receiver, output].update(missed)
             lost = [gap[0] / S for gap in gaps if gap[3] not in logged[receiver, gap[1] + 1]
                     and gap[0] / S < truth.end - 2]
             truth.figures["gap_reports"] += len(gaps)
