@@ -237,9 +237,22 @@ std::vector<Difference> differences_left_by_apply(const show::Show& running, con
   Renamer renamer(next);
   const OutputFeeds last_file = renamer.of_file(running);
   OutputFeeds file = renamer.of_file(next);
+  std::map<std::string_view, const control::ListedDevice*> receivers;  // by their next names
   for (const control::ListedDevice& device : devices) {
     for (const control::ListedRoute& route : device.routes) renamer.add(device.node, route);
+    if (device.node < std::min(running.nodes.size(), next.nodes.size()) && !next.nodes[device.node].removed)
+      receivers[next.nodes[device.node].name] = &device;
   }
+  // A new route sets its outputs' delay only if the file changes that: from the last route's, or else the device's.
+  const auto delay_of_new_route = [&](const OutputName& output, const OutputFeed& was, std::int32_t written) {
+    const auto receiver = receivers.find(output.first);
+    if (receiver == receivers.end() || std::cmp_greater_equal(output.second, receiver->second->outputs.size()))
+      return written;
+    const control::ListedDevice& device = *receiver->second;
+    const std::int32_t earlier =
+        was.source.stream.empty() ? running.nodes[device.node].delay_samples : was.delay_samples;
+    return written == earlier ? device.outputs[output.second].delay_samples : written;
+  };
   OutputFeeds left = renamer.take();
   // An apply drops the last file's routes where they still play, and sets the fields that the file changes.
   std::erase_if(left, [&](const auto& each) {
@@ -248,7 +261,10 @@ std::vector<Difference> differences_left_by_apply(const show::Show& running, con
   std::map<std::string, std::int32_t> replaced_delays;  // the crew's, by output
   for (const auto& [output, feed] : file) {
     const OutputFeed was = feed_at(last_file, output);
-    if (feed.source != was.source) left[output] = feed;
+    if (feed.source != was.source) {
+      (left[output] = feed).delay_samples = delay_of_new_route(output, was, feed.delay_samples);
+      continue;
+    }
     const auto own = left.find(output);
     if (own == left.end()) continue;
     if (feed.delay_samples != was.delay_samples) {
