@@ -158,7 +158,7 @@ Each bug has a page in [bugs/](bugs/README.md). [detailed-rules/](detailed-rules
 | [checker-model](checker-model.md) | One sequential model, in the order that each receiver gives, replaces a search of all orders. |
 | [evidence](evidence.md) | Every packet is recorded, as text, with like packets joined in runs. |
 | [unknown-is-not-fine](unknown-is-not-fine.md) | Reports, alarms and the console say what they do not know. Each receiver measures a foreign sender's clock. |
-| [why-it-crackled](why-it-crackled.md) | A report that works out each break's cause from what nodes and switches observed. It is set aside: 17 nights in 300 had a wrong cause. |
+| [why-it-crackled](why-it-crackled.md) | A report that works out each break's cause from what nodes and switches observed. It is set aside: 5 nights in 500 still have a wrong cause. |
 | [show-evidence](show-evidence.md) | Native nodes keep rotating records, and a second checker accuses only on what is certain without true time. |
 | [foreign-switches](foreign-switches.md) | A show need not describe its switches. Alarms then name hosts and no cable, and a clock that can never lock gives a note. |
 | [network-test](network-test.md) | Two machines and whole frames. Silence counts only after a later answer, and a load that fills no queue proves nothing. |
