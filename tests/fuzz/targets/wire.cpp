@@ -131,17 +131,18 @@ void feed_resampler(Bytes input) {
           "v=0\no=- 1 0 IN IP4 10.1.0.9\ns=a\na=extmap:1 urn:x-corvane:shift\nm=audio 5004 RTP/AVP 96\n"
           "c=IN IP4 239.9.9.9\na=rtpmap:96 L16/48000\n")
           .value();
-  const auto feed = std::make_unique<media::FeedInput>(source, media::FeedBufferRange{10ms, 320ms});
+  const auto feed = std::make_unique<media::FeedInput>(source, media::FeedSettings{.range = {10ms, 320ms}});
   media::MediaClock clock;
   clock.set({});
   LocalTime now = LocalTime{} + 24h;
   for (const Blob& piece : pieces_of(input)) {
     if (piece.size() < 2) continue;
     clock.move_to(now += piece[1] * 1ms);
-    const Datagram datagram{{{piece[0] / 2U}, 5004}, source.stream.flows.red.group, 0, Bytes(piece).subspan(2)};
+    const Datagram datagram{
+        {{0x0a01'0009 + piece[0] / 2U}, 5004}, source.stream.flows.red.group, 0, Bytes(piece).subspan(2)};
     feed->take(leg_of(piece[0] % 2), datagram, now, clock);
     feed->take_as_standby(leg_of(piece[0] % 2), datagram);
-    feed->advance(clock.now());
+    feed->advance(clock);
     std::array<std::uint8_t, 48 * media::kSampleBytes> content{};
     feed->read(media::FeedInput::Lane::first, {media::sample_at(clock.now()).n / 48 * 48}, content);
   }
