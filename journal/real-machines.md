@@ -107,3 +107,5 @@ The probe shares that load, so it does not show that the hosts would stall so wi
 
 **Declared beforehand.** The same night as B: 100 ms, no `grace`, ten minutes, the same five faults, and the probe beside it. No machine is swapped for being slow.
 Short trials without faults come first, on the same machines: the build before and after, ordinary and real-time priorities, and one lane or two. The night uses whichever had the fewest gaps.
+
+**A further question,** after that night had missed: what is the lowest latency that holds? The same night runs at 250 ms, with no `grace`, on fresh machines. A third follows, lower if that holds and higher if not.
