@@ -360,9 +360,10 @@ TEST(TheTickOnTrunks, FollowsALatencyThatADeviceSaysIsShorterButOnlySoFar) {
     device.latency = latency;
     return shortened_tick(tick_on_trunks(100ms), std::array<ports::Port*, 2>{&device, &other});
   };
-  EXPECT_EQ(tick_at(0ms), 2ms);
+  EXPECT_EQ(tick_at(100ms), 2ms);
+  EXPECT_EQ(tick_at(0ms), 1ms) << "a hub with no device would never hear of an apply";
   EXPECT_EQ(tick_at(Duration::max()), 2ms);
-  EXPECT_EQ(tick_at(-1ms), 2ms);
+  EXPECT_EQ(tick_at(-1ms), 1ms);
   EXPECT_EQ(tick_at(75ms), 1500us);
   EXPECT_EQ(tick_at(1ns), 1ms);
 }
