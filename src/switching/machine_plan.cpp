@@ -2,7 +2,6 @@
 
 #include "assembly/switch_config.hpp"
 #include "control/show/key_server.hpp"
-#include "platform/wake_grid.hpp"
 #include "ports/memory_port.hpp"
 #include "show/latency.hpp"
 #include "trunk/udp_port.hpp"
@@ -19,11 +18,13 @@ fabric::PortSpec spec_of_trunk(std::int64_t bits_per_second) {
   return {.bits_per_second = std::max<std::uint64_t>(4 * bits_per_second, 10'000'000'000), .buffer_bytes = 4 << 20};
 }
 
-/// Devices on a platform::WakeGrid send an interval's packets at once, and two intervals' may meet on the way.
+/// Devices on a platform::WakeGrid send an interval's packets at once, and a switch that was held up sends its backlog
+/// at the trunk's speed. So a port has room for all that could still play, up to what a memory link's ring holds.
 fabric::PortSpec with_room_for_bursts(fabric::PortSpec spec, std::int64_t bits_per_second, Duration shortest_latency) {
-  const double bytes =
-      static_cast<double>(bits_per_second) / 8 * seconds(2 * platform::wake_interval_for(shortest_latency));
-  spec.buffer_bytes += static_cast<std::uint32_t>(std::min(bytes, 1e9));
+  constexpr Duration kLongestBurst = 100ms;
+  constexpr double kMostBytes = 32 << 20;
+  const double bytes = static_cast<double>(bits_per_second) / 8 * seconds(std::min(shortest_latency, kLongestBurst));
+  spec.buffer_bytes += static_cast<std::uint32_t>(std::min(bytes, kMostBytes));
   return spec;
 }
 
