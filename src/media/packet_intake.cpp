@@ -228,7 +228,7 @@ Verdict PacketIntake::take_foreign(Subscription& subscription, Leg leg, const wi
   }
   if (subscription.lanes) tell_standby_of_place(subscription, copy, clock_.now());
   if (!in_time) return;
-  subscription.note_arrival(copy.leg, arrived);
+  subscription.note_arrival(copy.leg, arrived, copy.packet);
   if (rules_.tag_keys.count > 0) subscription.tags.note_played();
 }
 

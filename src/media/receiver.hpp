@@ -123,7 +123,7 @@ class Receiver {
   /// When a packet of `stream` last arrived on `leg`, sound and in time.
   std::optional<LocalTime> last_arrival(const Stream& stream, Leg leg) const;
 
-  /// Since when they have come without a pause of over kLongestPause. Ask for last_arrival() first.
+  /// Since when that leg has missed none in a pause of over kLongestPause. Ask for last_arrival() first.
   std::optional<LocalTime> steady_since(const Stream& stream, Leg leg) const;
 
   /// True if both legs of a foreign stream brought the same packet last. Its packets may be far apart.

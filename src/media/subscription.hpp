@@ -37,9 +37,10 @@ struct Subscription {
     return !stream.dialect && stream.flows.red.source != wire::Ipv4{} && stream.flows.blue.source != wire::Ipv4{};
   }
 
-  /// A packet has arrived, sound and in time.
-  void note_arrival(Leg leg, LocalTime arrived) {
-    if (!last_arrival[leg] || arrived - *last_arrival[leg] > kLongestPause) [[unlikely]] {
+  /// A packet has arrived, sound and in time. A pause in which its leg missed no packet lay between a sender's bursts.
+  void note_arrival(Leg leg, LocalTime arrived, PacketNumber packet = -1) {
+    const PacketNumber before = std::exchange(last_packet[leg], packet);
+    if (!last_arrival[leg] || (arrived - *last_arrival[leg] > kLongestPause && packet != before + 1)) [[unlikely]] {
       heard.steady_since[leg].set(arrived);
       std::atomic_thread_fence(std::memory_order_release);
     }
@@ -87,6 +88,7 @@ struct Subscription {
   TagCheck tags;
   CopyCheck copies;
   PerLeg<std::optional<LocalTime>> last_arrival;
+  PerLeg<PacketNumber> last_packet{};
   Heard heard;
   std::optional<PacketNumber> newest;     ///< content is not kept, so no route can begin or end at or before this
   std::optional<Duration> settled_shift;  ///< of the last packet that came while neither end had just been renumbered

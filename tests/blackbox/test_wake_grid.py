@@ -2,7 +2,7 @@
 
 import gzip
 
-from deployment import deployed, servers_in
+from deployment import crew_command, deployed, servers_in
 from namespaces import LEGS, open_hall
 from pace import at_paces
 from product import as_file
@@ -27,8 +27,8 @@ machine = [
 """
 
 
-def start(hall, show):
-    servers = servers_in(hall, deployed(hall.folder, as_file(show, hall.folder / "show.toml"), MACHINES, "--test-signal"))
+def start(hall, show, machines=MACHINES):
+    servers = servers_in(hall, deployed(hall.folder, as_file(show, hall.folder / "show.toml"), machines, "--test-signal"))
     with hall.pace.held():
         for server in servers:
             server.install()
@@ -67,3 +67,15 @@ def test_packets_wait_only_while_every_receiver_has_the_long_latency(tmp_path, p
     assert len(records(tmp_path, "amp-a", "latency")) == 4
     assert not records(tmp_path, "amp-a", "gap")
     assert 14e6 < max(int(ready) for ready, _ in records(tmp_path, "amp-a", "ready")) < 20e6, "a sender's wait and a receiver's"
+
+
+@at_paces("deadlines")
+def test_a_patch_is_acknowledged_though_reds_bursts_take_a_longer_path_than_blues(tmp_path, pace):
+    write_noise(tmp_path / "music.wav")
+    machines = MACHINES.replace(', "amp-a", "desk"] },', '] },\n  { name = "c", host = "10.9.0.3", cores = 8, holds = ["amp-a", "desk"] },')
+    with open_hall(tmp_path, pace, own_mounts=True) as hall:
+        servers = start(hall, SHOW, machines)
+        pace.sleep(3)
+        for output in 1, 3, 5:
+            done = servers[0].run(*crew_command(tmp_path, "route", "add", "music", f"desk:{output}", "--wait", 1))
+            assert done.returncode == 0 and done.stdout.startswith("acknowledged"), done.stdout + done.stderr
