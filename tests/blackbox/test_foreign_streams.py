@@ -264,16 +264,24 @@ def test_a_feed_on_another_time_raises_an_alarm_that_names_its_clock_and_no_path
     assert "its sender's clock is off show time" in plant.ask("route", "list").stdout
 
 
+def slowed(relay):
+    """It leaves out one sample in each 480, and its timestamps go on unbroken."""
+    slow = relay.replace('held = b""', 'held, count = b"", 0').replace("+ 4_000_000_007", "+ 4_000_000_007 - count // 10")
+    return slow.replace("    if len(held) >=", "    count += 1\n    held = held[4 * (count % 10 == 0):]\n    if len(held) >=")
+
+
+def sdp_of_relay(folder):
+    more = "a=ts-refclk:ptp=IEEE1588-2008:00-11-22-FF-FE-33-44-55:0\na=mediaclk:direct=4000000007\n"
+    return as_file(sdp_by_hand("audio", "L16/48000/2", "239.69.0.1", more=more).replace("5004", "6000"), folder / "relay.sdp")
+
+
 @at_paces("deadlines")
 def test_a_stream_that_claims_ptp_and_drifts_is_named_before_its_first_gap_and_then_refused(hall):
     write_noise(hall.folder / "music.wav", width=2)
     plant = Plant(hall)
     plant.start()
-    # It leaves out one sample in each 480, and its timestamps go on unbroken.
-    slow = RELAY.replace('held = b""', 'held, count = b"", 0').replace("+ 4_000_000_007", "+ 4_000_000_007 - count // 10")
-    plant.guest.start(sys.executable, "-c", slow.replace("    if len(held) >=", "    count += 1\n    held = held[4 * (count % 10 == 0):]\n    if len(held) >="))
-    more = "a=ts-refclk:ptp=IEEE1588-2008:00-11-22-FF-FE-33-44-55:0\na=mediaclk:direct=4000000007\n"
-    sdp = as_file(sdp_by_hand("audio", "L16/48000/2", "239.69.0.1", more=more).replace("5004", "6000"), hall.folder / "relay.sdp")
+    plant.guest.start(sys.executable, "-c", slowed(RELAY))
+    sdp = sdp_of_relay(hall.folder)
     plant.patch("relayed", "amp:3", "--sdp", sdp)
 
     def alarms():
@@ -286,6 +294,21 @@ def test_a_stream_that_claims_ptp_and_drifts_is_named_before_its_first_gap_and_t
     assert refused.returncode == 2 and "ppm slow; take it in with `corvane stream add" in refused.stderr, refused.stdout + refused.stderr
     sounds = np.trim_zeros(plant.heard()[:, 2].any(axis=1))
     assert len(sounds) > 96_000 and np.convolve(sounds, np.ones(8), "valid").all()
+
+
+@at_paces("deadlines")
+@pytest.mark.parametrize("drifts", [False, True])
+def test_a_stream_that_claims_ptp_and_is_taken_in_as_a_feed_is_refused_only_if_it_drifts(hall, drifts):
+    write_noise(hall.folder / "music.wav", width=2)
+    plant = Plant(hall)
+    plant.start(keeps_disks=True)
+    relay = RELAY.replace("96, 0, stamp", "96, stamp // 77 % 2**16, stamp")
+    plant.guest.start(sys.executable, "-c", slowed(relay) if drifts else relay)
+    sdp = sdp_of_relay(hall.folder)
+    assert "ppm" in (added := plant.ask("stream", "add", "taken", "--from", "box", "--sdp", sdp)).stdout, added.stdout + added.stderr
+    hall.pace.sleep(2)
+    direct = plant.ask("route", "add", "relayed", "amp:3", "--sdp", sdp)
+    assert ("takes in as taken" if drifts else "has only one leg") in direct.stdout + direct.stderr
 
 
 @at_real_limits

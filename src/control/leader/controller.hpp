@@ -93,7 +93,9 @@ class Controller final : public ControllerApi {
   auto as_long_work(const Work& work) const;
   ControllerSettings with_long_compiles(ControllerSettings settings) const;
   Term* term() const { return role_.term(); }
-  ControllerParts parts() { return {show_, transport_, key_server_, outlet_, troubles_, leaderless_mutes_, now_}; }
+  ControllerParts parts() {
+    return {show_, transport_, key_server_, outlet_, troubles_, leaderless_mutes_, statuses_, now_};
+  }
 
   Outlet& outlet_;
   std::function<LocalTime()> now_;

@@ -4,7 +4,6 @@
 
 #include "base/overloaded.hpp"
 #include "base/pattern.hpp"
-#include "control/leader/other_clocks.hpp"
 #include "control/table/backup_fit.hpp"
 #include "control/table/edit.hpp"
 #include "control/table/settings.hpp"
@@ -347,13 +346,6 @@ Checked<Parts> Intake::split(const Withdraw& withdraw, LocalTime now) const {
 }
 
 Checked<Parts> Intake::split(const Request& request, LocalTime now) const {
-  Checked<Parts> parts = parts_of(request, now);
-  if (const Result<> in_step = parts ? check_clocks(request, show_.plant, receivers_, now) : Result<>(); !in_step)
-    return reject(Refusal::invalid, "{}", in_step.error().message);
-  return parts;
-}
-
-Checked<Parts> Intake::parts_of(const Request& request, LocalTime now) const {
   Checked<Parts> parts =
       std::visit(Overloaded{
                      [&](const Patch& patch) { return split(patch); },
@@ -375,7 +367,7 @@ Checked<Parts> Intake::parts_of(const Request& request, LocalTime now) const {
 Parts Intake::split_retry(const Request& request, LocalTime now) const {
   if (const auto* it = std::get_if<RecallScene>(&request.action)) return holders_of(it->name, recall_of(*it));
   if (const auto* it = std::get_if<DeleteScene>(&request.action)) return holders_of(it->name, erasure_of(it->name));
-  return parts_of(request, now).value_or(Parts{});
+  return split(request, now).value_or(Parts{});
 }
 
 Checked<> Intake::set_time(const Request& request, bool is_retry, Parts& parts, LocalTime now) const {

@@ -68,7 +68,6 @@ class Intake {
   Checked<Devices> receivers_matching(const std::string& text, Budget& budget) const;
   Checked<> add_settings(const Patch& patch, Parts& parts) const;
   Checked<> check_size(const Parts& parts) const;
-  Checked<Parts> parts_of(const Request& request, LocalTime now) const;
   Checked<Parts> split(const Patch& patch) const;
   Checked<const Plant::Device*> receiver_named(const std::string& name) const;
   Checked<const Source*> stream_of(const Edit& edit, bool restores) const;

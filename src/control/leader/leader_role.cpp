@@ -71,7 +71,8 @@ Result<> LeaderRole::begin_term() {
   const ShowLeader::Context context{
       show.compiled(),  show.compiler(),   show.file(),   show.own_uid(), show.has_foreign_switches(),
       parts_.transport, parts_.key_server, parts_.outlet, parts_.troubles};
-  auto term = std::make_unique<Term>(context, events_, store_, Random(random_.next()), now_(), run_long_work_);
+  auto term =
+      std::make_unique<Term>(context, parts_.statuses, events_, store_, Random(random_.next()), now_(), run_long_work_);
   if (Result<> loaded = term->load(store_, now_()); !loaded) return loaded;
   term_ = std::move(term);
   trouble_.clear();

@@ -15,6 +15,7 @@
 
 namespace corvane::control {
 
+class NodeStatuses;
 class Term;
 
 /// What the parts of a Controller share.
@@ -25,6 +26,7 @@ struct ControllerParts {
   Outlet& outlet;
   TroubleLog& troubles;
   LeaderlessMutes& leaderless_mutes;
+  const NodeStatuses& statuses;
   const std::function<LocalTime()>& now;
 };
 

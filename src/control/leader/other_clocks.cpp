@@ -1,5 +1,7 @@
 #include "control/leader/other_clocks.hpp"
 
+#include <algorithm>
+
 #include "media/description.hpp"
 
 namespace corvane::control {
@@ -8,11 +10,33 @@ namespace {
 /// A receiver whose own clock may be further from show time could be the one that drifts.
 constexpr Duration kNearEnough = 100us;
 
-Result<> check_not_taken_in(const media::Stream& foreign, const Plant& plant) {
+/// In each second. A feed on show time is measured as drifting by less.
+constexpr Duration kLeastDrift = 2us;
+
+constexpr Duration kOldestStatus = 2s;
+
+bool is_measured_adrift(const Plant& plant, const std::string& feed, const Notice& notice) {
+  const auto is_adrift = [&](const media::FeedStatus& status) {
+    const auto carries_it = [&](const Plant::Stream& it) {
+      return it.sender && it.source.stream.uid == status.stream && it.source.name == feed;
+    };
+    return status.state == media::FeedState::playing && abs(status.drift) >= kLeastDrift &&
+           std::ranges::any_of(plant.streams, carries_it);
+  };
+  return std::min(notice.age.red, notice.age.blue) < kOldestStatus &&
+         std::ranges::any_of(notice.bulletin.feeds, is_adrift);
+}
+
+Result<> check_not_taken_in(const media::Stream& foreign, const Plant& plant, const NodeStatuses& statuses,
+                            LocalTime now) {
   for (const Plant::Device& device : plant.devices) {
     for (const StreamId id : device.taken_in) {
       const auto& [name, feed] = plant.stream(id).source;
       if (!media::would_receive(foreign.flows, feed)) continue;
+      if (foreign.is_foreign_on_show_time()) {
+        const std::vector<Notice> heard = statuses.nodes(device.uid, now);
+        if (heard.empty() || !is_measured_adrift(plant, name, heard.front())) continue;
+      }
       return fail("that is a feed from another clock, which {} takes in as {}; patch that stream", device.name, name);
     }
   }
@@ -39,15 +63,17 @@ Result<> check_no_drift(const media::Stream& foreign, const Plant& plant, const 
 
 }  // namespace
 
-Result<> check_clocks(const Request& request, const Plant& plant, const Receivers& receivers, LocalTime now) {
+Result<> check_clocks(const Request& request, const Receivers& receivers, const NodeStatuses& statuses, LocalTime now) {
   const auto* patch = std::get_if<Patch>(&request.action);
   if (patch == nullptr || patch->restores) return {};
+  const Plant& plant = receivers.plant();
   const media::Stream* last = nullptr;
   for (const Edit& edit : patch->edits) {
     if (!edit.foreign || (last != nullptr && *last == *edit.foreign)) continue;
     last = &*edit.foreign;
-    Result<> sound =
-        check_not_taken_in(*last, plant).and_then([&] { return check_no_drift(*last, plant, receivers, now); });
+    Result<> sound = check_not_taken_in(*last, plant, statuses, now).and_then([&] {
+      return check_no_drift(*last, plant, receivers, now);
+    });
     if (!sound) return sound;
   }
   return {};

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "control/leader/other_clocks.hpp"
 #include "control/table/edit.hpp"
 #include "control/table/settings.hpp"
 #include "control/table/step.hpp"
@@ -197,6 +198,8 @@ Reply Requests::begin(const Try& asked) {
   const bool has_names =
       std::holds_alternative<Patch>(asked.request.action) || std::holds_alternative<SaveScene>(asked.request.action);
   if (!parts) return reject(asked, parts.error(), has_names);
+  if (const Result<> in_step = check_clocks(asked.request, receivers_, statuses_, asked.now); !in_step)
+    return reject(asked, {Refusal::invalid, in_step.error().message}, has_names);
   for (auto& [uid, op] : *parts) {
     op.set_request(asked.key);
     op.set_digest(asked.digest);

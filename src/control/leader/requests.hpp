@@ -8,10 +8,13 @@
 
 namespace corvane::control {
 
+class NodeStatuses;
+
 class Requests {
  public:
-  Requests(const CompiledShow& show, Receivers& receivers, ShowLeader& show_leader, Outcomes& outcomes)
-      : receivers_(receivers), show_(show_leader), outcomes_(outcomes), intake_(show, receivers) {}
+  Requests(const CompiledShow& show, Receivers& receivers, const NodeStatuses& statuses, ShowLeader& show_leader,
+           Outcomes& outcomes)
+      : receivers_(receivers), statuses_(statuses), show_(show_leader), outcomes_(outcomes), intake_(show, receivers) {}
 
   /// Call it when the show has changed.
   void follow_show() { intake_.index_names(); }
@@ -56,6 +59,7 @@ class Requests {
               const std::optional<proto::Op::End>& refusal = {}, Version first_tried = 0);
 
   Receivers& receivers_;
+  const NodeStatuses& statuses_;
   ShowLeader& show_;
   Outcomes& outcomes_;
   Intake intake_;

@@ -9,15 +9,15 @@ constexpr Duration kSaveRetry = 500ms;
 
 }  // namespace
 
-Term::Term(const ShowLeader::Context& context, std::vector<Event>& events, const Contents& store, Random random,
-           LocalTime now, LongWorkRunner run_long_work)
+Term::Term(const ShowLeader::Context& context, const NodeStatuses& statuses, std::vector<Event>& events,
+           const Contents& store, Random random, LocalTime now, LongWorkRunner run_long_work)
     : events_(events),
       run_long_work_(std::move(run_long_work)),
       now_(now),
       show_(context, *this, store, random.next(), now),
       outcomes_(receivers_, show_, events, Random(random.next())),
       receivers_(context.show.plant, context.key_server, events, outcomes_, random.next() | 1),
-      requests_(context.show, receivers_, show_, outcomes_),
+      requests_(context.show, receivers_, statuses, show_, outcomes_),
       retry_at_(now) {
   receivers_.gate().set_name_check([this](Uid sender) { return show_.vouches_for_names(sender, now_); });
   receivers_.set_apply_check([this](Uid receiver) {

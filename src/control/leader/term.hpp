@@ -14,8 +14,8 @@ namespace corvane::control {
 class Term final : private ShowHost {
  public:
   /// `context.show` is what ShowLeader::open() gave. Call load() next.
-  Term(const ShowLeader::Context& context, std::vector<Event>& events, const Contents& store, Random random,
-       LocalTime now, LongWorkRunner run_long_work);
+  Term(const ShowLeader::Context& context, const NodeStatuses& statuses, std::vector<Event>& events,
+       const Contents& store, Random random, LocalTime now, LongWorkRunner run_long_work);
 
   /// It is an error if a later build wrote the store.
   Result<> load(const Contents& store, LocalTime now);
