@@ -249,4 +249,5 @@ Each bug has a page in [bugs/](bugs/README.md). [detailed-rules/](detailed-rules
 | [breaking-stock-peers-cards-and-feeds](breaking-stock-peers-cards-and-feeds.md) | An independent test of stock peers, cards, feed clocks and cameras |
 | [breaking-the-report](breaking-the-report.md) | An independent test of the report of breaks |
 | [breaking-the-switch](breaking-the-switch.md) | An independent test of the switch, memory ports, trunks and the installed rehearsal |
+| [breaking-the-wake-grid-and-feeds](breaking-the-wake-grid-and-feeds.md) | An independent test of the wake grid, the binding of feeds and the short export. Bursts kept patches pending. |
 | [changes-in-0.2.0](changes-in-0.2.0.md) | The changelog keeps features and upgrade steps. Its line for each fix is here |

@@ -3,10 +3,12 @@
 import sys
 
 import numpy as np
+import pytest
 from guests import Plant, sdp_by_hand
-from pace import at_real_limits
+from pace import at_paces, at_real_limits
 from product import CORVANE, as_file
 from sound import RATE, write_noise
+from test_successor_clients import StillOpen
 
 # Its one level is its mark, and its clock is 40 ppm fast.
 SENDER = """
@@ -166,3 +168,38 @@ def test_an_apply_that_changes_a_feeds_buffer_leaves_no_gap(hall):
     hall.pace.wait_for(lambda: "buffer 30 ms" in stage.ask("stream", "list").stdout, 5)
     stage.await_sound(TRUCK)
     assert (np.trim_zeros(stage.levels())[RATE // 10:-RATE // 10] == TRUCK).all()
+
+
+@at_paces("deadlines")
+@pytest.mark.xfail(strict=True, raises=StillOpen, reason="only `stream add` and `stream bind` write a sender into the show")
+def test_a_box_that_has_lost_its_disk_does_not_play_a_stranger_for_a_sender_that_the_plant_knew(hall):
+    stage = Stage(hall)
+    stage.add()
+    stage.ask("route", "add", "truck", "amp:1", "--wait", 0)
+    truck = stage.send(TRUCK)
+    stage.await_sound(TRUCK)
+    assert "sent by 10.1.0.99" in stage.ask("stream", "list").stdout
+    stop(truck)
+    stage.send(OTHER)
+    stage.restart_box("empty.disk")
+    hall.pace.sleep(6)
+    if OTHER in stage.levels():
+        raise StillOpen
+
+
+@at_paces("deadlines")
+@pytest.mark.xfail(strict=True, raises=StillOpen, reason="a replay is told by its numbers, and not by its sound")
+def test_a_sender_that_begins_again_with_the_same_numbers_and_new_sound_is_only_timed_again(hall):
+    stage = Stage(hall)
+    stage.add()
+    stage.ask("route", "add", "truck", "amp:1", "--wait", 0)
+    counts_from_7 = sys.executable, "-c", SENDER.replace('int.from_bytes(os.urandom(4), "big")', "7"), GROUP, 5004
+    with hall.pace.held():
+        first = stage.plant.guest.start(*counts_from_7, TRUCK)
+        hall.pace.sleep(4)
+        stop(first)
+        stage.plant.guest.start(*counts_from_7, OTHER)
+        hall.pace.sleep(2)
+        assert TRUCK in stage.levels()
+        if OTHER not in stage.levels():
+            raise StillOpen
