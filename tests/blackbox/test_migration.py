@@ -56,7 +56,8 @@ def scene_of(api):
 
 
 @pytest.mark.parametrize("lost", ["nothing", "store", "disks"])
-@pytest.mark.parametrize("archive", ["format-3/plant-sqlite.tar.xz", "format-3/plant-etcd.tar.xz", "format-4/plant-sqlite.tar.xz"])
+@pytest.mark.parametrize("archive", ["format-3/plant-sqlite.tar.xz", "format-3/plant-etcd.tar.xz", "format-4/plant-sqlite.tar.xz",
+                                     "before-0.2.0/plant-sqlite.tar.xz", "before-0.2.0/plant-etcd.tar.xz"])
 def test_routes_scenes_cues_and_receipts_all_come_back(tmp_path, archive, lost):
     with plant_from(tmp_path, archive, lost) as (plant, api, _):
         # Only the store had the request that was waiting.
@@ -138,7 +139,7 @@ def check_listing(api, disks):
 
 
 @pytest.mark.parametrize("lost", ["nothing", "store", "disks"])
-@pytest.mark.parametrize("name", ["format-3/random-1", "format-3/random-2", "format-3/random-3", "format-4/random-1"])
+@pytest.mark.parametrize("name", ["format-3/random-1", "format-3/random-2", "format-3/random-3", "format-4/random-1", "before-0.2.0/random-3"])
 def test_a_random_patch_with_video_and_a_foreign_route_lists_as_it_did(tmp_path, name, lost):
     with plant_from(tmp_path, name + ".tar.xz", lost, "random/tour.toml", has_heard_every_device) as (_, api, _):
         check_listing(api, tmp_path / "disks")

@@ -158,7 +158,7 @@ def test_a_backup_waits_for_most_keepers_though_every_receiver_is_heard(tmp_path
         ask(plant, "backup", tmp_path / "backup")
 
 
-@pytest.mark.parametrize("folder", ["backup-1", "backup-1-as-written"])
+@pytest.mark.parametrize("folder", ["backup-1", "backup-1-as-written", "before-0.2.0"])
 def test_the_sample_backup_alone_is_enough_for_a_blank_plant(tmp_path, folder):
     sample, show = REPOSITORY / "tests/samples" / folder / "room.backup", tmp_path / "show.toml"
     assert corvane("restore", sample, "--extract-show", show).returncode == 0
