@@ -122,7 +122,8 @@ class Judge:
         print(f"  the host stalled {len(stalls)} times for over 50 ms, and longest at {sorted(stalls, key=lambda each: -each[1])[:4]}")
         time.sleep(1)
         self.plant.signal(signal.SIGKILL, [name for name in self.plant.running if name != "guest"])
-        self.plant.judge_steady_outputs()
+        restores = [(each["asked"], each["answered"] + 1) for each in self.record["commands"] if each["words"][0] == "restore"]
+        self.plant.judge_steady_outputs(restores)
         if not self.plant.has_feed:
             self.plant.judge_claims()
         for amp in AMPS:
