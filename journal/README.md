@@ -222,7 +222,7 @@ Each bug has a page in [bugs/](bugs/README.md). [detailed-rules/](detailed-rules
 | [no-copy-survives](no-copy-survives.md), [receiver-limits](receiver-limits.md) | What a controller and a receiver cannot know. The seventh review says which arguments hold |
 | [changed outcomes](changed-outcomes-traced.md), [wrong sound](wrong-sound-nights.md), [clocks](clock-nights.md), [pending](pending-nights.md) | The causes of the other failing nights, and the fixes that were tried |
 | [untested-issues](untested-issues.md) | What became of the known issues that had no test |
-| [promise-check-9](promise-check-9.md), [10](promise-check-10.md), [11](promise-check-11.md), [12](promise-check-12.md), [13](promise-check-13.md), [14](promise-check-14.md) | Promise checks 9 to 14 |
+| [promise-check-9](promise-check-9.md), [10](promise-check-10.md), [11](promise-check-11.md), [12](promise-check-12.md), [13](promise-check-13.md), [14](promise-check-14.md), [15](promise-check-15.md) | Promise checks 9 to 15 |
 | [promise-check-8](promise-check-8.md) | Promise check 8 |
 | [second-fixes-checked](second-fixes-checked.md) | The reviewers' own fixes, checked |
 | [stalled-starts](stalled-starts.md) | Two tests failed while new processes could not start |
