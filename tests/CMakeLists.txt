@@ -257,3 +257,7 @@ add_test(NAME TheSwarmFound.AForcedChangeOfLatencyComesInTime COMMAND swarm --mi
 add_test(NAME TheSwarmFound.AForcedApplyKeepsNoRouteWaiting COMMAND swarm --mixed --first 580000866 --seeds 1)
 add_test(NAME TheSwarmFound.AKeepJoinsTheTwoVersionsThatAResetAndItsRetryMade
          COMMAND swarm --edits --stores --names --copies --forks --armed --sick-leaders --outputs --mutes-ahead --first 781000888 --seeds 1)
+add_test(NAME TheSwarmFound.AnEmptiedStoreAsksBeforeItFetchesAVersionThatUndoesItsScenes
+         COMMAND swarm --edits --stores --splits --copies --forks --ranges --keys --armed --asymmetry --sick-leaders --outputs --feeds --first 800000055 --seeds 1)
+add_test(NAME TheSwarmFound.ALatencyRisesAndFallsAgainOnOneStamp
+         COMMAND swarm --edits --copies --ranges --backups --latency --keys --asymmetry --sick-leaders --feeds --first 800000058 --seeds 1)

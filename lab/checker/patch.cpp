@@ -391,7 +391,9 @@ Spans PatchJudge::uncovered(const Feed& feed, std::int64_t output, Span stamps) 
     holes -= Span{spell->from, spell->until};
     if (spell->until == kForever) continue;
     // Under a shorter delay or latency, these stamps would have fired while the old route was still sounding.
-    const std::int64_t from = spell->until > spell->from ? spell->until : stamp_at(spell->started);
+    // A route that had no stamps has not sounded, unless its pause was that of a latency which then fell again.
+    const bool counts = spell->until > spell->from || spell->next_latency < spell->latency;
+    const std::int64_t from = counts ? spell->until : stamp_at(spell->started);
     holes -= Span{from, silent_from(*spell) - fire_offset(feed, spell->next_latency)};
   }
   return holes;

@@ -49,6 +49,40 @@ TrueTime first_heard(const CheckContext& context, TrueTime from, auto passes) {
   return first;
 }
 
+/// Whether `later` takes away a stream or an output that the request may have used, under the version that then led.
+bool undoes(const CheckContext& context, const Lineage::Version& later, const Request& request) {
+  const evidence::NameKey led = context.lineage.show_of(context.lineage.latest_at(request.accepted));
+  const auto cuts = [&](NodeId receiver, StreamId stream, std::int64_t end) {
+    const ShowChange change(context.versions, led, later.show, receiver);
+    const ShowChange no_change(context.versions, led, led, receiver);
+    return change.channels_left(stream) < no_change.channels_left(stream) || change.outputs() < end;
+  };
+  // These do not name their routes.
+  if (request.head.deed == Deed::save_live || request.head.deed == Deed::recall)
+    return std::ranges::any_of(context.versions.at(led).streams, [&](const auto& it) { return cuts(0, it.first, 0); });
+  return std::ranges::any_of(request.edits, [&](const auto& each) {
+    return std::ranges::any_of(each.second, [&](const evidence::Edited& edit) {
+      const bool has_source =
+          edit.verb == control::Verb::add || edit.verb == control::Verb::swap || edit.verb == control::Verb::backup;
+      return has_source && cuts(each.first, context.versions.original_of(edit.stream), edit.output + 1);
+    });
+  });
+}
+
+/// A store that lacked `version` for that `time` takes it for a fork, if to fetch it would undo what was asked
+/// meanwhile. The crew must then keep it.
+bool awaits_consent(const CheckContext& context, VersionId version, Span time) {
+  const Lineage& lineage = context.lineage;
+  return std::ranges::any_of(context.requests.all(), [&](const Request& request) {
+    if (!contains(time, request.accepted.ns) || request.was_refused() || lineage.latest_at(request.accepted) == 0 ||
+        lineage.includes(lineage.latest_at(request.accepted), version))
+      return false;
+    return std::ranges::any_of(lineage.all(), [&](const Lineage::Version* it) {
+      return it->led < start_of(time) && lineage.includes(it->id, version) && undoes(context, *it, request);
+    });
+  });
+}
+
 /// When no controller had `version`, and none was bound to: it could not be fetched, or the show had forked.
 Spans times_lost(const CheckContext& context, VersionId version) {
   const auto has_it = [&](VersionId it) { return context.lineage.includes(it, version); };
@@ -57,7 +91,12 @@ Spans times_lost(const CheckContext& context, VersionId version) {
   if (!known || !known->led_by) losses.emplace_back();
   Spans times;
   for (const TrueTime loss : losses) {
-    if (!known || known->led <= loss) times += between(loss, first_heard(context, loss, has_it));
+    if (known && known->led > loss) continue;
+    const Span unheard = between(loss, first_heard(context, loss, has_it));
+    times += unheard;
+    if (!awaits_consent(context, version, unheard)) continue;
+    const Spans kept = context.lineage.times_with(version) & between(end_of(unheard), TrueTime::never());
+    times += between(loss, kept.empty() ? TrueTime::never() : TrueTime{first(kept)});
   }
   const Spans forked = context.lineage.times_forked_from(version);
   return context.has_separate_stores ? times + forked : times + forked - context.lineage.times_with(version);

@@ -40,6 +40,10 @@ TEST_F(Armed, ARecallIsNotCalledSupersededBecauseTheStoreLostItsTables) {
 class AnEditBeneathAFiredChange : public AtTheDesk {
  protected:
   Outcome outcome_of(Patch change, Edit earlier) {
+    return reply_to(std::move(change), Patch{{std::move(earlier)}}).outcome;
+  }
+
+  Reply reply_to(Action change, Action earlier) {
     Request armed = request(std::move(change));
     armed.at = model.show_time() + 2s;
     const Reply reply = ask(armed);
@@ -49,7 +53,8 @@ class AnEditBeneathAFiredChange : public AtTheDesk {
     model.node(0).cut.blue = true;
     model.run_for(2s);
     model.node(0).cut.blue = false;
-    return outcome_after(3s, reply);
+    model.run_for(3s);
+    return desk().reply(reply.id).value();
   }
 
   static Edit delay(std::int32_t samples) {
@@ -70,6 +75,15 @@ TEST_F(AnEditBeneathAFiredChange, DoesNotSupersedeADelayByItsSource) {
 TEST_F(AnEditBeneathAFiredChange, SupersedesASwapWhoseRouteItRemoves) {
   EXPECT_EQ(outcome_of({{swap(0, 0, 1)}}, remove(0, 0)), Outcome::superseded);
   EXPECT_THAT(playing(0), IsEmpty());
+}
+
+TEST_F(AnEditBeneathAFiredChange, LetsARecallSetAnOutputThatItUnlocks) {
+  ask(SaveScene{"other", {}, {{add(0, 0, 1)}}});
+  ask(Patch{.settings = {{rack(0), 0, {}, Setting::lock, 1}}});
+  const Reply reply = reply_to(RecallScene{"other"}, Patch{.settings = {{rack(0), 0, {}, Setting::lock, 0}}});
+  EXPECT_EQ(reply.outcome, Outcome::acknowledged);
+  EXPECT_EQ(reply.receivers.at(0).reason, "");
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 1)});
 }
 
 /// The controller hears nobody, and restarts before the edit and after the recall's time.

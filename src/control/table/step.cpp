@@ -160,7 +160,7 @@ void note_result(const Table& table, const EditResult& result, const Outputs& ow
   const Outputs outputs = table.outputs();
   list_outputs(receipt, result.set);
   list_settings(receipt, result.adjusted);
-  if (!result.left_out.empty()) receipt.set_reason(result.left_out);
+  receipt.set_reason(result.left_out);
   if (lists_any(receipt, differences(own, outputs)) || has_changed_settings(receipt, own, outputs)) supersede(receipt);
   if (!result.trouble.empty()) supersede(receipt, result.trouble);
 }
