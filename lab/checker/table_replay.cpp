@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 
+#include "checker/allowed_sound.hpp"
 #include "checker/exemptions.hpp"
 #include "checker/final_outcome_check.hpp"
 #include "checker/limits.hpp"
@@ -11,6 +12,7 @@
 #include "checker/places.hpp"
 #include "checker/running_versions.hpp"
 #include "checker/tenure.hpp"
+#include "checker/tries.hpp"
 #include "checker/turns.hpp"
 
 namespace corvane::checker {
@@ -37,7 +39,6 @@ bool is_free_of_faults(const CheckContext& context) {
 class Replay {
  public:
   Replay(CheckContext& context, std::map<NodeId, Rack>& racks) : context_(context), racks_(racks) {
-    for (const Request& request : context.requests.all()) tries_.emplace(request.head.request, &request);
     for (const auto& [node, rack] : racks) start(node);
     for (const auto& [node, rack] : racks) plan_box(node);
     for (const auto& [node, rack] : racks) plan_promises(node);
@@ -55,8 +56,8 @@ class Replay {
     }
     std::map<NodeId, std::vector<Allowance>> allowances = std::move(beside_tenures_);
     for (Tenure& tenure : tenures_) {
-      note_forms(tenure, TrueTime::never());
-      note_settings(tenure);
+      sound_.note_forms(tenure, TrueTime::never());
+      sound_.note_settings(tenure);
       tenure.allowances.push_back({between(tenure.owed_since, TrueTime::never()), tenure.owed->routes});
       for (const Replaced& each : tenure.replaced)
         tenure.allowances.push_back({between(each.since, TrueTime::never()), each.routes});
@@ -100,7 +101,7 @@ class Replay {
         if (!device.promised.empty()) excuse(context_.report, "earlier-table");
         device.promised.clear();
         device.both_lost = now_;
-        owe(*device.latest, device.latest->held, now_);
+        sound_.owe(*device.latest, device.latest->held, now_);
         for (const auto& [digest, named] : device.named) {
           if (named.state == device.latest->held) device.latest->replaced.push_back({now_, named.outgoing, {}});
         }
@@ -125,7 +126,7 @@ class Replay {
       if (due == TrueTime::never() || std::ranges::any_of(feeds, media::is_foreign, &Feed::stream)) return;
       agenda_.emplace(due + kCueDoubt + kCatchingUp, [this, node, due, key = static_cast<std::uint64_t>(sample)] {
         Tenure& tenure = *devices_.at(node).latest;
-        owe(tenure, fired(tenure, tenure.owed, key, false), due - kCueDoubt);
+        sound_.owe(tenure, fired(tenure, tenure.owed, key, false), due - kCueDoubt);
         end_replaced(tenure, TableCause::fired, key);
       });
     }
@@ -138,14 +139,14 @@ class Replay {
     const std::optional<NodeId> place = place_of(context_, run, cables, now_);
     Tenure*& tenure = on_cables_.at(cables);
     if (tenure && tenure->device != place) {
-      allow_prepared_cues(*tenure, *devices_.at(tenure->device).steps.blank());
-      tenure->time = between(start_of(tenure->time), switched(cables, now_));
-      beside_tenures_[cables].push_back({between(before_switch(cables), end_of(tenure->time)), {}});
+      sound_.allow_prepared_cues(*tenure, *devices_.at(tenure->device).steps.blank());
+      tenure->time = between(start_of(tenure->time), sound_.switched(cables, now_));
+      beside_tenures_[cables].push_back({between(sound_.before_switch(cables), end_of(tenure->time)), {}});
       tenure = nullptr;
     }
     if (!tenure && place) {
       TableHistory& device = devices_.at(*place);
-      const Span time = between(before_switch(cables), TrueTime::never());
+      const Span time = between(sound_.before_switch(cables), TrueTime::never());
       tenure = &tenures_.emplace_back(Tenure{cables, *place, time, device.steps.blank(), device.latest->owed});
       tenure->replaced = device.latest->replaced;
       if (run.version != 0 && context_.lineage.includes(run.version, context_.lineage.latest_at(now_)))
@@ -161,9 +162,9 @@ class Replay {
     if (tenure && run.version != 0) allow_the_versions_routes(*tenure, run, until);
     // A box that has been taken into another show plays that show's routes.
     if (run.is_of_another_show) {
-      if (run.version != 0) racks_.at(cables).serves_another_show += between(now_, switched(cables, until));
+      if (run.version != 0) racks_.at(cables).serves_another_show += between(now_, sound_.switched(cables, until));
       const AllowedRoutes file = context_.versions.at(run.show).patch_of(cables);
-      beside_tenures_[cables].push_back({between(now_, switched(cables, until)), {file.feeds}});
+      beside_tenures_[cables].push_back({between(now_, sound_.switched(cables, until)), {file.feeds}});
     }
   }
 
@@ -179,7 +180,7 @@ class Replay {
     for (const Feed& feed : context_.versions.at(run.show).patch_of(tenure.device).feeds)
       routes.put(context_.versions.original_of(feed));
     if (const TrueTime from = now_ + kTableWait - kSwitchOver; from < until)
-      beside_tenures_[tenure.cables].push_back({between(from, switched(tenure.cables, until)), routes});
+      beside_tenures_[tenure.cables].push_back({between(from, sound_.switched(tenure.cables, until)), routes});
   }
 
   /// Even if both its copies were lost, a table must take in the show that its box runs.
@@ -188,8 +189,8 @@ class Replay {
     if (due >= std::min(until, context_.history.end())) return;
     agenda_.emplace(due, [this, &tenure] {
       if (!tenure.owed->is_blank) return;
-      owe(tenure, devices_.at(tenure.device).steps.take_show(tenure.owed, {.key = tenure.version}), now_);
-      end_replaced(tenure, Spans(kEveryOutput), [](const Spans&) { return true; });
+      sound_.owe(tenure, devices_.at(tenure.device).steps.take_show(tenure.owed, {.key = tenure.version}), now_);
+      sound_.end_replaced(tenure, Spans(kEveryOutput), [](const Spans&) { return true; });
     });
   }
 
@@ -200,10 +201,10 @@ class Replay {
     if (is_attachment(said)) tenure->leader = leader_in(context_.show, said);
     const std::vector<TableModel::Change>& armed = tenure->held->model.armed();
     const auto cue = std::ranges::find(armed, said.key, &TableModel::Change::key);
-    const Request* request = cue == armed.end() ? try_taken(*tenure, said.key, said.accepted) : cue->request;
+    const Request* request = cue == armed.end() ? tries_.taken(*tenure, said.key, said.accepted) : cue->request;
     if (said.cause == TableCause::loaded || said.cause == TableCause::restored) {
       tenure->held = table_named(*tenure, said);
-      note_ids_of_an_old_table(*tenure);
+      sound_.note_ids_of_an_old_table(*tenure);
     } else if (said.cause != TableCause::other) {
       if (request && said.done) make_earlier_steps(*tenure, *request, said.cue.has_value());
       if (tenure->held->model.armed().empty() && tenure->stepped_at < now_) tenure->unarmed_at = now_;
@@ -215,13 +216,13 @@ class Replay {
       tenure->held = stepped(*tenure, tenure->held, request, said);
       device.made += tenure->held->steps;
       if (is_new_node) device.promised &= tenure->held->steps;
-      owe(*tenure, is_same ? tenure->held : stepped(*tenure, tenure->owed, request, said),
-          earliest(cables, request, said));
+      sound_.owe(*tenure, is_same ? tenure->held : stepped(*tenure, tenure->owed, request, said),
+                 sound_.earliest(cables, request, said));
     }
     if (said.cause == TableCause::restored || said.cause == TableCause::took || said.cause == TableCause::took_show)
       device.latest = tenure;
     if (said.table != 0) name_table(*tenure, said);
-    if (is_current(*tenure, *tenure->held)) return owe(*tenure, tenure->held, before_switch(cables));
+    if (is_current(*tenure, *tenure->held)) return sound_.owe(*tenure, tenure->held, sound_.before_switch(cables));
     if (said.cause != TableCause::other) racks_.at(cables).expected.note_stale(now_, tenure->held->routes);
   }
 
@@ -262,69 +263,12 @@ class Replay {
     return tenure.owed;
   }
 
-  /// Once no copy of its effect is left, a retry may be refused. Once none of its refusal is, an old store may run it.
-  bool has_lost_its_receipt(const Tenure& tenure, const Request& request) const {
-    return request.reply.order > 0 &&
-           std::ranges::any_of(racks_.at(tenure.device).expected.double_losses(), [&](TrueTime at) {
-             return (now_ < at) != (request.closed < at) && request.accepted < at;
-           });
-  }
-
-  /// The latest try of a request that a controller has accepted by now, unless that is refused at this device.
-  /// A store that finds itself behind forgets its tries.
-  /// A version reaches a table ahead of any try that is read by it, so a try under a later one is not the one taken.
-  const Request* try_taken(const Tenure& tenure, evidence::NameKey id, std::optional<std::int64_t> date = {}) const {
-    const Lineage& lineage = context_.lineage;
-    // A box may hold an operation through a restart of its leader. The operation's date tells which try it is.
-    const auto is_after_date = [&](const Request& it) {
-      const TrueTime later = now_ + kCueDoubt;  // by when a box that has just started has show time
-      const Duration age = later - it.accepted + kCueDoubt / 5;
-      return date && context_.show_times.reached(tenure.cables, media::time_of({*date}) + age, later) <= later;
-    };
-    const auto answered = [&](const Request& it) {
-      return it.closed >= now_ && it.settled.contains(tenure.device) ? it.closed : TrueTime::never();
-    };
-    const auto offset = date ? context_.show_times.offset_from(tenure.cables, now_) : std::nullopt;
-    // Two stores may read one request in different ways, and the box takes its leader's.
-    const auto is_of_its_leader = [&](const Request& it) {
-      return context_.has_separate_stores && tenure.leader && it.accepted <= now_ &&
-             lineage.was_taken_by(*tenure.leader, id, it.accepted);
-    };
-    const auto [first, last] = tries_.equal_range(id);
-    const bool has_leaders_try = std::any_of(first, last, [&](const auto& it) { return is_of_its_leader(*it.second); });
-    const Request* dated = nullptr;
-    const Request* latest = nullptr;
-    for (auto each = first; each != last; ++each) {
-      const Request& it = *each->second;
-      if (it.accepted > now_ || !(may_take_effect(it, tenure.device) || has_lost_its_receipt(tenure, it))) continue;
-      const bool has_date = offset && abs(media::time_of({*date}) - *offset - ShowTime{it.accepted.ns}) < kDateDoubt;
-      const bool has_a_better = dated && is_of_its_leader(*dated) && !is_of_its_leader(it);
-      if (has_date && !has_a_better &&
-          !(dated && is_of_its_leader(*dated) == is_of_its_leader(it) && context_.has_separate_stores &&
-            answered(*dated) < answered(it)))
-        dated = &it;
-      if (has_leaders_try && !is_of_its_leader(it)) continue;
-      if (latest && is_after_date(it) && !is_after_date(*latest)) continue;
-      // The other store's try may have waited at a controller that did not lead. The leader is the first to answer.
-      if (latest && context_.has_separate_stores && answered(*latest) != answered(it)) {
-        if (answered(it) < answered(*latest)) latest = &it;
-        continue;
-      }
-      const evidence::VersionId read_by = lineage.latest_at(it.accepted);
-      const bool is_ahead =
-          !lineage.includes(tenure.held->version != 0 ? tenure.held->version : tenure.version, read_by) &&
-          contains(lineage.times_with(read_by), it.accepted.ns);
-      const bool was_led = intersects(lineage.times_with(0), between(it.accepted, now_ + 1ns));
-      if (!latest || (was_led && !is_ahead && !lineage.was_behind(it.accepted, now_))) latest = &it;
-    }
-    return dated ? dated : latest;
-  }
-
   TableStatePtr stepped(const Tenure& tenure, const TableStatePtr& state, const Request* request,
                         const TableChange& said) {
     TableSteps& steps = devices_.at(tenure.device).steps;
     if (said.cause == TableCause::took)
-      return request && said.done && !was_over(*request, tenure.device) ? steps.take(state, *request, said) : state;
+      return request && said.done && !tries_.was_over(*request, tenure.device) ? steps.take(state, *request, said)
+                                                                               : state;
     if (said.cause == TableCause::folded) return steps.fold(state, said.key);
     if (said.cause == TableCause::fired) return fired(tenure, state, said.key, true);
     TableChange show = said;
@@ -338,21 +282,10 @@ class Replay {
     return is_lawful ? steps.take_show(state, show) : state;
   }
 
-  /// Whether an earlier try of a recall had been answered without this device. A late copy must not bring it in.
-  bool was_over(const Request& request, NodeId device) const {
-    if (request.head.deed != Deed::recall) return false;
-    const auto [first, end] = tries_.equal_range(request.head.request);
-    return std::any_of(first, end, [&](const auto& each) {
-      const Request& it = *each.second;
-      return it.closed < request.accepted && it.is_acknowledged() && !it.settled.contains(device) &&
-             !may_be_forgotten(context_, it.head.request, it.closed, now_);
-    });
-  }
-
   /// With `is_said`, only if the cue's time has come, and no client has been told that it will never switch.
   TableStatePtr fired(const Tenure& tenure, const TableStatePtr& state, std::uint64_t key, bool is_said) {
     const std::vector<TableModel::Change>& armed = state->model.armed();
-    const bool is_kept = is_said && !tries_.contains(key);
+    const bool is_kept = is_said && !tries_.has(key);
     const auto cue = std::ranges::find_if(armed, [&](const auto& it) { return is_kept ? !it.request : it.key == key; });
     if (cue == armed.end()) return state;
     const auto is_ahead = [&](std::int64_t sample) {
@@ -416,7 +349,7 @@ class Replay {
     if (fires) state = fired(tenure, state, request.head.request, false);
     // If the box makes this step later, that is one too many, unless it has made the step once and lost its disk.
     if (tenure.held == tenure.owed && !intersects(state->steps - tenure.owed->steps, device.made)) tenure.held = state;
-    owe(tenure, state, step.may);
+    sound_.owe(tenure, state, step.may);
   }
 
   void keep_promise(Tenure& tenure, Step& step) {
@@ -435,7 +368,7 @@ class Replay {
         !device.steps.has(*tenure.owed, TableCause::took, request.head.request))
       return;
     // Or about the table of a node that has since been removed, and added again.
-    const Request* first_try = tries_.lower_bound(request.head.request)->second;
+    const Request* first_try = tries_.first(request.head.request);
     if (!request.is_apply() &&
         is_added_again(tenure, context_.lineage.latest_at(first_try->accepted), tenure.owed->version) &&
         contains(device.made - tenure.owed->steps, device.steps.number_of(TableCause::took, request.head.request)))
@@ -488,7 +421,7 @@ class Replay {
       for (const Feed& it : change.added()) {
         if (it.stream == feed.stream) outputs -= it.outputs();
       }
-      end_replaced(
+      sound_.end_replaced(
           tenure, outputs, [step](const Spans& had) { return !contains(had, step); }, &feed);
     }
   }
@@ -567,119 +500,6 @@ class Replay {
     }
   }
 
-  // ---- What may sound
-
-  /// A switch can reach back to packets that have been captured and have yet to be played.
-  TrueTime before_switch(NodeId cables) const {
-    return last_clear(context_.history.node(cables).frozen, now_, context_.longest_latency() + kSwitchOver);
-  }
-
-  TrueTime switched(NodeId cables, TrueTime from) const {
-    if (from == TrueTime::never()) return from;
-    return first_clear(context_.history.node(cables).frozen, from, 2 * context_.longest_latency() + kSwitchOver);
-  }
-
-  /// From when the outputs may follow a step that the box has just made.
-  TrueTime earliest(NodeId cables, const Request* request, const TableChange& said) const {
-    if (const Lineage::Version* version = context_.lineage.find(said.key)) return version->led;
-    if (!request) return before_switch(cables) - kCueDoubt;
-    const TrueTime asked = request->head.ahead ? earliest_turn(context_, cables, *request) : request->accepted;
-    const bool is_exact = said.cause == TableCause::took && !can_stall(context_.report.manifest);
-    return is_exact ? std::max(asked, before_switch(cables)) : asked;
-  }
-
-  /// The outputs are to follow `next`, and may have begun to at `from`.
-  void owe(Tenure& tenure, const TableStatePtr& next, TrueTime from) {
-    const TableStatePtr last = tenure.owed;
-    if (last != next && last->routes != next->routes) {
-      note_joins(tenure, next->routes, from);
-      const Spans changed = differences(last->routes, next->routes);
-      tenure.allowances.push_back({between(std::exchange(tenure.owed_since, now_), now_), last->routes});
-      tenure.allowances.push_back({between(from, now_), next->routes.within(changed)});
-      if (!changed.empty()) tenure.replaced.push_back({now_, last->routes.within(changed), last->steps});
-    }
-    if (last != next && !last->model.armed().empty()) allow_prepared_cues(tenure, *next);
-    if (last->version != next->version) cut_replaced(tenure, *next, from);
-    if (last->show != next->show) {
-      note_forms(tenure, switched(tenure.cables, now_));
-      tenure.show_since = now_;
-      const ShowChange change(context_.versions, last->show, next->show, tenure.device);
-      for (const Feed& feed : next->routes.feeds) {
-        if (change.alters(feed.stream)) note_join(tenure, feed.stream, from);
-        if (feed.backup && change.alters(feed.backup->stream)) note_join(tenure, feed.backup->stream, from);
-      }
-      note_old_ids(tenure, *last, *next, between(from, switched(tenure.cables, now_)));
-    }
-    if (last != next && last->settings != next->settings) tenure.settings.emplace_back(now_, last->settings);
-    tenure.owed = next;
-  }
-
-  /// For that `time`, the box may ask for the streams by the ids that they had in the `earlier` table.
-  void note_old_ids(const Tenure& tenure, const TableState& earlier, const TableState& later, Span time) const {
-    const ShowChange change(context_.versions, earlier.show, later.show, tenure.device);
-    for (const auto& [stream, form] : context_.versions.at(earlier.show).streams) {
-      if (change.channels_left(stream) == 0 || is_born_again(context_, earlier.version, later.version, {true, stream}))
-        context_.old_ids[{stream, tenure.cables}] += time;
-    }
-  }
-
-  /// An old disk may have the settings of a version, and a table from before it. That lasts until it has caught up.
-  void note_ids_of_an_old_table(const Tenure& tenure) const {
-    if (tenure.held->is_blank || tenure.held->version == tenure.owed->version) return;
-    const auto& steps = context_.table_steps[tenure.cables];
-    const auto next = std::ranges::find_if(steps, [&](const auto& it) {
-      return it.first > now_ && it.second.cause != TableCause::other && it.second.cause != TableCause::fired;
-    });
-    const Span held = between(now_, next == steps.end() ? TrueTime::never() : next->first);
-    for (const Span time : racks_.at(tenure.cables).expected.behind() & held)
-      note_old_ids(tenure, *tenure.held, *tenure.owed, between(start_of(time), switched(tenure.cables, end_of(time))));
-  }
-
-  /// A route that plays on until its successor's stream comes loses its channels and its backup to a version, as any
-  /// other route does.
-  void cut_replaced(Tenure& tenure, const TableState& next, TrueTime from) const {
-    const ShowChange change(context_.versions, tenure.owed->show, next.show, tenure.device);
-    for (const Replaced& each : std::vector(tenure.replaced)) {
-      for (Feed feed : each.routes.feeds) {
-        if (const std::int64_t end = change.part_that_fits(feed).end; end < feed.end)
-          tenure.replaced.push_back({from, {{}, Spans(Span{end, feed.end})}, each.steps});
-        if (!feed.backup) continue;
-        if (!is_born_again(context_, tenure.owed->version, next.version, {true, feed.backup->stream}))
-          feed.first = change.end_of_backup(feed.backup, feed.outputs());
-        feed.backup.reset();
-        if (feed.first < feed.end) tenure.replaced.push_back({from, {{feed}, {}}, each.steps});
-      }
-    }
-  }
-
-  void note_settings(Tenure& tenure) {
-    tenure.settings.emplace_back(TrueTime::never(), tenure.owed->settings);
-    for (TrueTime since{-kForever}; const auto& [until, settings] : tenure.settings)
-      racks_.at(tenure.cables)
-          .settings.emplace_back(between(std::exchange(since, until), until) & tenure.time, settings);
-  }
-
-  /// A table has each stream in the form of the last version that it took in.
-  void note_forms(const Tenure& tenure, TrueTime until) const {
-    if (!context_.versions.empty() && !tenure.owed->is_blank)
-      context_.running[tenure.cables][tenure.owed->show] += between(tenure.show_since, until) & tenure.time;
-  }
-
-  /// The outputs are made ready for a cue shortly before its sample, and may switch as the table stood then.
-  void allow_prepared_cues(Tenure& tenure, const TableState& next) const {
-    const TableState& last = *tenure.owed;
-    for (const TableModel::Change& cue : last.model.armed()) {
-      const Request* armed = cue.request;
-      if (!armed || (armed->head.ahead && (now_ < earliest_turn(context_, tenure.cables, *armed) ||
-                                           is_ruled_out(context_, tenure.device, *armed))))
-        continue;
-      const AllowedRoutes prepared = last.model.routes_at(cue.cue);
-      const Spans outputs = differences(prepared, next.model.routes_at(cue.cue)) & differences(prepared, last.routes);
-      const TrueTime from = armed->head.ahead ? earliest_turn(context_, tenure.cables, *armed) : armed->accepted;
-      if (!outputs.empty()) tenure.replaced.push_back({from, prepared.within(outputs), last.steps});
-    }
-  }
-
   /// The outputs that this step set may no longer play what they had in any state without it.
   void end_replaced(Tenure& tenure, TableCause cause, std::uint64_t key) {
     TableSteps& steps = devices_.at(tenure.device).steps;
@@ -695,10 +515,10 @@ class Replay {
       for (const Feed& feed : change.added()) own += feed.outputs();
       outputs &= own;
     }
-    end_replaced(tenure, outputs,
-                 [step = steps.number_of(cause, key)](const Spans& had) { return !contains(had, step); });
+    sound_.end_replaced(tenure, outputs,
+                        [step = steps.number_of(cause, key)](const Spans& had) { return !contains(had, step); });
     // The acknowledgement also says that both networks bring those streams.
-    const Request* request = try_taken(tenure, key);
+    const Request* request = tries_.taken(tenure, key);
     if (!is_apply && !(request && request->is_acknowledged())) return;
     for (const Feed& feed : effect->after.within(effect->touched).feeds) {
       for (Join& join : context_.joins[{feed.stream, tenure.cables}]) {
@@ -715,57 +535,20 @@ class Replay {
     const TableSteps::Effect* effect = steps.effect_of(withdrawal.head.scene);
     const std::int64_t fired = steps.number_of(TableCause::fired, withdrawal.head.scene);
     if (!effect || contains(tenure.owed->steps, fired)) return;
-    end_replaced(tenure, effect->touched & differences(effect->after, tenure.owed->routes),
-                 [&](const Spans& had) { return contains(had, fired); });
-  }
-
-  /// With `source`, the routes of other sources stay allowed.
-  void end_replaced(Tenure& tenure, const Spans& outputs, const std::function<bool(const Spans&)>& is_meant,
-                    const Feed* source = nullptr) const {
-    for (Replaced& each : tenure.replaced) {
-      if (!is_meant(each.steps)) continue;
-      Spans left = Spans(kEveryOutput) - outputs;
-      for (const Feed& it : each.routes.feeds) {
-        if (source && (it.stream != source->stream || it.shift != source->shift)) left += it.outputs();
-      }
-      AllowedRoutes rest = each.routes.within(left);
-      if (rest == each.routes) continue;
-      tenure.allowances.push_back({between(each.since, now_), std::exchange(each.routes, std::move(rest))});
-      each.since = now_;
-    }
-    std::erase_if(tenure.replaced,
-                  [](const Replaced& it) { return it.routes.feeds.empty() && it.routes.silent.empty(); });
-  }
-
-  void note_joins(const Tenure& tenure, const AllowedRoutes& next, TrueTime from) const {
-    const AllowedRoutes before = tenure.allowed();
-    std::set<StreamId> streams;
-    for (const Feed& feed : next.feeds) {
-      if (tenure.owed->routes.feeds.contains(feed)) continue;
-      streams.insert(feed.stream);
-      if (feed.backup) streams.insert(feed.backup->stream);
-    }
-    for (const Feed& feed : tenure.owed->routes.feeds) {
-      if (!before.is_certain(feed)) continue;
-      streams.erase(feed.stream);
-      if (feed.backup) streams.erase(feed.backup->stream);
-    }
-    for (const StreamId stream : streams) note_join(tenure, stream, from);
-  }
-
-  void note_join(const Tenure& tenure, StreamId stream, TrueTime from) const {
-    context_.joins[{stream, tenure.cables}].push_back({between(std::min(from, now_), now_ + kSwitchOver)});
+    sound_.end_replaced(tenure, effect->touched & differences(effect->after, tenure.owed->routes),
+                        [&](const Spans& had) { return contains(had, fired); });
   }
 
   CheckContext& context_;
   std::map<NodeId, Rack>& racks_;
-  std::multimap<evidence::NameKey, const Request*> tries_;
   std::map<NodeId, TableHistory> devices_;
   std::deque<Tenure> tenures_;
   std::map<NodeId, Tenure*> on_cables_;  ///< null while the box there has no place
   std::map<NodeId, std::vector<Allowance>> beside_tenures_;
   std::multimap<TrueTime, std::function<void()>> agenda_;
   TrueTime now_;
+  Tries tries_{context_, racks_, now_};
+  AllowedSound sound_{context_, racks_, now_};
 };
 
 }  // namespace
