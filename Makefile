@@ -1,4 +1,4 @@
-# The front door. CMake does the building; CONTRIBUTING.md explains each target.
+# The entry point. CMake does the building; CONTRIBUTING.md explains each target.
 BUILD ?= build
 PREFIX ?= /usr/local
 JOBS ?= $(shell nproc)

@@ -114,7 +114,7 @@ function Console({ caller, onLeave }: { caller: Caller; onLeave: () => void }) {
   );
 }
 
-function Door() {
+function App() {
   const [visit, setVisit] = useState(0);
   const { value, error } = usePoll<{ you: Caller }>(`?visit=${visit}`, null);
   const again = () => setVisit(visit + 1);
@@ -124,4 +124,4 @@ function Door() {
 }
 
 ignoreDoublePresses();
-render(<Door />, document.body);
+render(<App />, document.body);

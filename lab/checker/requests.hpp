@@ -1,4 +1,4 @@
-// Every request that a controller took and what it replied, gathered from the records made at its door.
+// Every request that a controller took and what it replied, gathered from the records made at its API.
 #pragma once
 
 #include <deque>
@@ -116,7 +116,7 @@ class Requests {
   std::optional<evidence::Edited> unnamed_;  ///< the edit that was heard last
   std::optional<evidence::NameKey> scene_;   ///< of a restore, whose records are being heard
   TrueTime keys_retired_ = TrueTime::never();
-  Request asked_;                ///< at the door, and not answered yet
+  Request asked_;                ///< at the API, and not answered yet
   Request* settling_ = nullptr;  ///< whose last word has just been heard
 };
 

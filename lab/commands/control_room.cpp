@@ -69,7 +69,7 @@ Result<> ControlRoom::seat_controllers(ControllerArguments office, const show::S
                                        const std::filesystem::path& disks, rig::Settings& settings) {
   const std::vector<NodeId> controllers = controllers_of(show);
   if (std::ranges::none_of(controllers, [&](NodeId node) { return settings.runs_here(node); })) return {};
-  if (settings.berth && controllers.size() > 1 && office.store.find("://") == std::string::npos) {
+  if (settings.machine_slot && controllers.size() > 1 && office.store.find("://") == std::string::npos) {
     return fail(
         "controllers on several machines need a store that outlives any one; give an etcd cluster with --store");
   }

@@ -50,10 +50,10 @@ Result<std::optional<fleet::MachineSlot>> MachineArguments::find(const show::Sho
                        : ""};
 }
 
-Exit hand_over(const fleet::MachineSlot& berth, const std::filesystem::path& out,
+Exit hand_over(const fleet::MachineSlot& slot, const std::filesystem::path& out,
                const std::vector<std::string>& failures) {
   fmt::print("{} has ended its share. Bring all {} machines' folders together, and judge them: corvane check {} ...\n",
-             berth.machine().name, berth.machines.list.size(), out.string());
+             slot.machine().name, slot.machines.list.size(), out.string());
   return failures.empty() ? Exit::ok : Exit::failed;
 }
 

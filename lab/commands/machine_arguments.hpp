@@ -22,7 +22,7 @@ struct MachineArguments {
 };
 
 /// For a machine that has ended its share, and cannot judge the run by itself.
-Exit hand_over(const fleet::MachineSlot& berth, const std::filesystem::path& out,
+Exit hand_over(const fleet::MachineSlot& slot, const std::filesystem::path& out,
                const std::vector<std::string>& failures);
 
 }  // namespace corvane::cli

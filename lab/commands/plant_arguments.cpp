@@ -37,7 +37,7 @@ void declare_rig(CLI::App& options, rig::Settings& settings) {
       ->check(CLI::IsMember(kSchedules))
       ->group(kRigGroup);
   static const std::map<std::string, rig::Cover> kCovers{
-      {"none", rig::Cover::none}, {"roaming", rig::Cover::roaming}, {"usher", rig::Cover::usher}};
+      {"none", rig::Cover::none}, {"roaming", rig::Cover::roaming}, {"usher", rig::Cover::balancer}};
   options
       .add_option_function<std::string>(
           "--cover", [&](const std::string& kind) { settings.cover = kCovers.at(kind); },
@@ -48,7 +48,7 @@ void declare_rig(CLI::App& options, rig::Settings& settings) {
       ->type_name("PROGRAM")
       ->check(CLI::ExistingFile)
       ->group(kRigGroup);
-  options.add_flag("!--no-dockets", settings.dockets, "Over rings, copy the whole of every frame at every switch")
+  options.add_flag("!--no-dockets", settings.frame_refs, "Over rings, copy the whole of every frame at every switch")
       ->group(kRigGroup);
   declare_tick("--switch-tick-us", settings.switch_tick,
                "Between a switch's turns, or the steps of a relay: 125 to 1000 unless given");
@@ -100,7 +100,7 @@ CLI::Option* PlantArguments::declare(CLI::App& options) {
       ->type_name("DIR");
   options.add_option("--key", key_file, "The show's key file. Each box is given only its own keys")->type_name("FILE");
   office.declare(options, false);
-  berth.declare(options);
+  machine_arguments.declare(options);
   declare_rig(options, rig);
   CLI::Option* lockstep =
       options.add_flag("--lockstep", rig.lockstep,
@@ -152,16 +152,16 @@ Result<rig::Settings> PlantArguments::rig_settings(show::Show& loaded, const std
   const std::string alike = fmt::format("{} {}", seed, timestamps);
   const Result<control::Keyring> keys = load_keys();
   if (!keys) return tl::unexpected(keys.error());
-  if (!berth.machines.empty() && !keys->is_secret() && !office.insecure)
+  if (!machine_arguments.machines.empty() && !keys->is_secret() && !office.insecure)
     return fail(
         "--machines: anyone who knows the show's name could join its cables; add --key FILE, or else --insecure");
-  return berth.find(loaded, *keys, scenario, alike).map([&](std::optional<fleet::MachineSlot> found) {
+  return machine_arguments.find(loaded, *keys, scenario, alike).map([&](std::optional<fleet::MachineSlot> found) {
     for (show::Link& link : loaded.links) {
       link.tunnelled =
           found && timestamps == "kernel" && found->placement[link.upper.node] != found->placement[link.lower.node];
     }
     rig::Settings settings = rig;
-    settings.berth = std::move(found);
+    settings.machine_slot = std::move(found);
     return settings;
   });
 }

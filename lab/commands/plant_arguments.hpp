@@ -43,13 +43,13 @@ struct PlantArguments {
   /// until it holds a lower latency than the rig. Turn it on to rehearse what the racks will really run.
   bool installed = false;
   ControllerArguments office;
-  MachineArguments berth;
+  MachineArguments machine_arguments;
   rig::Settings rig;
 
   /// Returns the option --out.
   CLI::Option* declare(CLI::App& options);
 
-  /// With this machine's berth, if it has one, which it marks in the show's links. `scenario` is a file's name, or
+  /// With this machine's slot, if it has one, which it marks in the show's links. `scenario` is a file's name, or
   /// empty.
   Result<rig::Settings> rig_settings(show::Show& loaded, const std::string& scenario = "") const;
 

@@ -69,8 +69,8 @@ Result<Exit> rehearse(const Arguments& arguments) {
 
   const Result<worlds::RunOutcome> outcome = play(arguments, *show, *scenario, *options, *settings);
   if (!outcome) return tl::unexpected(outcome.error());
-  Result<Exit> verdict =
-      settings->berth ? hand_over(*settings->berth, options->out, outcome->failures) : judge({options->out});
+  Result<Exit> verdict = settings->machine_slot ? hand_over(*settings->machine_slot, options->out, outcome->failures)
+                                                : judge({options->out});
   if (!verdict || outcome->duration >= scenario->duration) return verdict;
 
   print_log("corvane: stopped after {:.1f} s of {:.1f} s, so the rest of the scenario is not shown\n",

@@ -8,7 +8,7 @@ namespace corvane::cli {
 namespace {
 
 struct Launch {
-  int umbilical = -1;
+  int channel = -1;
   std::vector<int> descriptors;
   std::optional<installed::SwitchProbes> probes;
 };
@@ -17,7 +17,7 @@ struct Launch {
 
 Action declare_laboratory_switch(CLI::App& options) {
   auto launch = std::make_shared<Launch>();
-  options.add_option("--umbilical", launch->umbilical, "The descriptor that joins it to the rig's launcher")
+  options.add_option("--umbilical", launch->channel, "The descriptor that joins it to the rig's launcher")
       ->group("")
       ->configurable(false);
   options
@@ -26,8 +26,8 @@ Action declare_laboratory_switch(CLI::App& options) {
       ->configurable(false);
   SwitchHooks hooks;
   hooks.run_instead = [launch](const std::vector<std::string>& names) -> std::optional<Result<Exit>> {
-    if (launch->umbilical < 0 || names.size() != 1) return std::nullopt;
-    const Result<> lived = rig::run_node(Descriptor(launch->umbilical), {});
+    if (launch->channel < 0 || names.size() != 1) return std::nullopt;
+    const Result<> lived = rig::run_node(Descriptor(launch->channel), {});
     if (!lived) return fail("{}: {}", names.front(), lived.error().message);
     return Exit::ok;
   };

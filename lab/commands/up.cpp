@@ -43,8 +43,9 @@ Result<show::Scenario> live_scenario(const Arguments& arguments, const show::Sho
 }
 
 void announce(const Arguments& arguments, const show::Show& show, const rig::Settings& settings) {
-  const auto processes =
-      settings.berth ? std::ranges::count(settings.berth->placement, settings.berth->here) : std::ssize(show.nodes);
+  const auto processes = settings.machine_slot
+                             ? std::ranges::count(settings.machine_slot->placement, settings.machine_slot->here)
+                             : std::ssize(show.nodes);
   std::string text;
   if (arguments.json) {
     const Json line{{"show", show.name},
@@ -101,7 +102,8 @@ Result<Exit> up(const Arguments& arguments) {
   const Result<FolderClaim> claim = claim_run_folder(options->out, {arguments.disks, arguments.office.store});
   if (!claim) return tl::unexpected(claim.error());
   return run(arguments, *show, *scenario, *options, *settings).and_then([&](const worlds::RunOutcome& outcome) {
-    return settings->berth ? hand_over(*settings->berth, options->out, outcome.failures) : judge({options->out});
+    return settings->machine_slot ? hand_over(*settings->machine_slot, options->out, outcome.failures)
+                                  : judge({options->out});
   });
 }
 

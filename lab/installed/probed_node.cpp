@@ -46,7 +46,7 @@ class ChannelProbe final : public native::Probe {
   }
 
   control::ControllerApi& watch(control::ControllerApi& desk, evidence::Sink& records) override {
-    return door_.emplace(hardware_.show, inventory_, desk, records, native::machine_now);
+    return recording_api_.emplace(hardware_.show, inventory_, desk, records, native::machine_now);
   }
 
   void place_thread(std::size_t thread) override {
@@ -71,14 +71,14 @@ class ChannelProbe final : public native::Probe {
       if (modelled_) modelled_->obey(order, now);
     });
     if (modelled_) modelled_->crystal().look_ahead(now);
-    if (door_) tell_names();
+    if (recording_api_) tell_names();
   }
 
  private:
   void tell_names() {
-    if (door_->show() == named_ || door_->may_have_old_show()) return;
-    named_ = door_->show();
-    names_.write(rig::pack_stream_names(door_->hardware(), show::from_document(named_->document).value()));
+    if (recording_api_->show() == named_ || recording_api_->may_have_old_show()) return;
+    named_ = recording_api_->show();
+    names_.write(rig::pack_stream_names(recording_api_->hardware(), show::from_document(named_->document).value()));
   }
 
   ProbeChannel::Header& header_;
@@ -91,7 +91,7 @@ class ChannelProbe final : public native::Probe {
   std::vector<std::optional<TurnTimer>> timers_;
   bool has_booted_ = false;
   bool is_placed_ = false;  ///< control is
-  std::optional<worlds::RecordingApi> door_;
+  std::optional<worlds::RecordingApi> recording_api_;
   std::shared_ptr<const control::StoredShow> named_;  ///< the show whose names the launcher was last told
 };
 

@@ -19,7 +19,7 @@ SwitchMover::SwitchMover(const NativePlant& plant) : plant_(plant) {
 
 void SwitchMover::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "mover");
-  os::set_priority(os::Priority::usher);
+  os::set_priority(os::Priority::balancer);
   SpareCore spare;
   for (std::optional<os::Core> guest; !stop.stop_requested(); std::this_thread::sleep_for(kBetweenLooks)) {
     const TrueTime now = native::machine_now();

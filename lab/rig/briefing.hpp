@@ -18,8 +18,8 @@ struct SharedShows {
 
 struct Briefing {
   NodeId node = 0;
-  int show = -1;     ///< the descriptor of shared memory with a snapshot of the SharedShows
-  int commons = -1;  ///< and of that with the SharedRunState
+  int show = -1;       ///< the descriptor of shared memory with a snapshot of the SharedShows
+  int run_state = -1;  ///< and of that with the SharedRunState
   worlds::RunOptions options;
   Wiring wiring;
   std::vector<RingPair> rings;  ///< used instead, if there are any

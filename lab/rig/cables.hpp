@@ -21,7 +21,7 @@ class FrameSink {
   virtual void arrive(PortId port, Bytes frame, TrueTime arrival) = 0;
 
   /// Only a switch is sent these.
-  virtual void arrive_by_docket(PortId, Bytes /*outline*/, fabric::FrameRef, TrueTime) { CORVANE_ASSERT(false); }
+  virtual void arrive_by_ref(PortId, Bytes /*outline*/, fabric::FrameRef, TrueTime) { CORVANE_ASSERT(false); }
 };
 
 struct CableTotals {
@@ -37,7 +37,7 @@ class Cables {
   virtual void send(PortId port, Bytes frame, TrueTime arrival) = 0;
 
   /// Only rings carry these.
-  virtual void send_docket(PortId, Bytes /*outline*/, fabric::FrameRef, TrueTime) { CORVANE_ASSERT(false); }
+  virtual void send_by_ref(PortId, Bytes /*outline*/, fabric::FrameRef, TrueTime) { CORVANE_ASSERT(false); }
 
   /// With kernel stamps, for a frame that is being timed: sends it at once, and returns when it left, if it did.
   virtual std::optional<TrueTime> send_stamped(PortId port, Bytes frame) = 0;

@@ -24,7 +24,7 @@ struct Costs {
 };
 constexpr Costs kHostCosts{30e-6, 0.65e-6};
 constexpr Costs kSwitchCosts{45e-6, 0.65e-6};
-constexpr Costs kSwitchCostsWithDockets{45e-6, 0.22e-6};
+constexpr Costs kSwitchCostsWithFrameRefs{45e-6, 0.22e-6};
 
 /// A stall leaves a backlog of packets but not of turns, so a core must have room for its packets twice over.
 constexpr double kCatchUpSpeed = 2;
@@ -44,8 +44,8 @@ struct Section {
 std::vector<Demand> demands_in_a_backlog(const show::Show& show, const Settings& settings) {
   std::vector<Demand> demands = demands_of(show);
   const std::vector<Timetable> timetables = timetables_of(show, settings);
-  const bool dockets = settings.cables == CableKind::memory && settings.dockets;
-  const Costs& of_a_switch = dockets ? kSwitchCostsWithDockets : kSwitchCosts;
+  const bool frame_refs = settings.cables == CableKind::memory && settings.frame_refs;
+  const Costs& of_a_switch = frame_refs ? kSwitchCostsWithFrameRefs : kSwitchCosts;
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
     const Costs& costs = show.nodes[node].role == show::Role::network_switch ? of_a_switch : kHostCosts;
     demands[node].cores = costs.turn_s * timetables[node].turns_per_second() +

@@ -25,7 +25,7 @@ CoreBalancer::CoreBalancer(const ProcessPlant& plant, const CoreAssignment& seat
     if (seating.seats[node].priority == os::Priority::ordinary) continue;
     seats.push_back(seating.seats[node]);
     seats.back().refuge = stage;
-    nodes_.push_back(&plant.umbilical(node).vitals());
+    nodes_.push_back(&plant.channel(node).vitals());
   }
   if (seats.empty() || stage.size() < 2) return;
   thread_ = std::jthread([this, seats, clock = plant.clock()](const std::stop_token& stop) {
@@ -34,7 +34,7 @@ CoreBalancer::CoreBalancer(const ProcessPlant& plant, const CoreAssignment& seat
 }
 
 void CoreBalancer::attend(const std::stop_token& stop, Reseating reseating, RigClock clock) const {
-  if (!os::set_priority(os::Priority::usher)) return;
+  if (!os::set_priority(os::Priority::balancer)) return;
   os::wake_promptly();
   std::vector<Sighting> sightings(nodes_.size());
   TrueTime now;

@@ -74,7 +74,7 @@ void EvidenceWriters::await_copied(TrueTime time) const {
 
 // It says little, and neither what it was asked nor what it has acknowledged may go unrecorded.
 void EvidenceWriters::attend_controller(NodeId node) {
-  Vitals& vitals = plant_.umbilical(node).vitals();
+  Vitals& vitals = plant_.channel(node).vitals();
   const std::uint64_t asked = vitals.syncs_asked;
   copy_evidence(node);
   recorder_->seal(node);
@@ -86,12 +86,12 @@ void EvidenceWriters::attend_controller(NodeId node) {
 void EvidenceWriters::copy_evidence(NodeId node) {
   Tee tee(node, board_, recorder_ != nullptr ? &recorder_->node(node) : nullptr);
   if (show_.nodes[node].role == show::Role::controller)
-    plant_.umbilical(node).names().read([&](Bytes message) { board_.note(unpack_stream_names(message)); });
-  read_records(plant_.umbilical(node).evidence(), tee);
+    plant_.channel(node).names().read([&](Bytes message) { board_.note(unpack_stream_names(message)); });
+  read_records(plant_.channel(node).evidence(), tee);
 }
 
 void EvidenceWriters::copy_taps(NodeId node) {
-  plant_.umbilical(node).taps().read([&](Bytes message) {
+  plant_.channel(node).taps().read([&](Bytes message) {
     const auto what = take_value<TappedFrame>(message);
     recorder_->tap(node, what.port, what.arrives, message);
   });
@@ -105,8 +105,8 @@ std::vector<std::string> EvidenceWriters::failures() const {
       failures.push_back(fmt::format("{}: {} {} are missing, because the launcher could not write them fast enough",
                                      show_.nodes[node].name, ring.lost(), what));
     };
-    note(plant_.umbilical(node).evidence(), "records of evidence");
-    note(plant_.umbilical(node).taps(), "frames of its --pcap");
+    note(plant_.channel(node).evidence(), "records of evidence");
+    note(plant_.channel(node).taps(), "frames of its --pcap");
   }
   return failures;
 }

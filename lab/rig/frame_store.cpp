@@ -42,16 +42,16 @@ bool FrameStore::open_next_bay(TrueTime now) {
   return true;
 }
 
-void FrameStore::prefetch(FrameRef docket, std::size_t size) const {
-  const std::uint8_t* body = &space_[docket.place * kLineBytes];
+void FrameStore::prefetch(FrameRef ref, std::size_t size) const {
+  const std::uint8_t* body = &space_[ref.place * kLineBytes];
   for (std::size_t at = 0; at < size - kOutlineBytes; at += kLineBytes) __builtin_prefetch(body + at, 0, 2);
 }
 
-bool FrameStore::redeem(FrameRef docket, MutableBytes frame) const {
-  const std::size_t at = docket.place * kLineBytes;
+bool FrameStore::redeem(FrameRef ref, MutableBytes frame) const {
+  const std::size_t at = ref.place * kLineBytes;
   std::memcpy(&frame[kOutlineBytes], &space_[at], frame.size() - kOutlineBytes);
   std::atomic_thread_fence(std::memory_order_acquire);
-  return labels_[at / kBayBytes].serial.load(std::memory_order_relaxed) == docket.serial;
+  return labels_[at / kBayBytes].serial.load(std::memory_order_relaxed) == ref.serial;
 }
 
 }  // namespace corvane::rig

@@ -26,12 +26,12 @@ class FrameStore final : public fabric::FrameRefResolver {
   /// `memory` was all zeros before anyone first used it. What is left here is kept for `keep` at least.
   FrameStore(MutableBytes memory, Bays own, Duration keep);
 
-  /// No docket if all its own bays hold frames that must still be kept.
+  /// Empty if all its own bays hold frames that must still be kept.
   fabric::FrameRef leave(Bytes frame, TrueTime now);
 
   /// For a frame that will soon be redeemed.
-  void prefetch(fabric::FrameRef docket, std::size_t size) const;
-  bool redeem(fabric::FrameRef docket, MutableBytes frame) const override;
+  void prefetch(fabric::FrameRef ref, std::size_t size) const;
+  bool redeem(fabric::FrameRef ref, MutableBytes frame) const override;
 
  private:
   static constexpr std::size_t kLineBytes = 64;

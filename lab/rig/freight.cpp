@@ -29,20 +29,20 @@ Freight::Freight(const FreightPlan& plan, Duration stale)
 }
 
 fabric::Frame Freight::receive(fabric::FramePool& pool, PortId port, Bytes frame, TrueTime now) {
-  const fabric::FrameRef docket =
+  const fabric::FrameRef ref =
       plan_.trunks[port] == 0 && may_be_left(frame) ? depot_.leave(frame, now) : fabric::FrameRef{};
-  return docket ? pool.copy_outline(frame.first(fabric::kOutlineBytes), docket, depot_) : pool.copy(frame);
+  return ref ? pool.copy_outline(frame.first(fabric::kOutlineBytes), ref, depot_) : pool.copy(frame);
 }
 
-fabric::Frame Freight::receive(fabric::FramePool& pool, Bytes outline, fabric::FrameRef docket) const {
-  fabric::Frame frame = pool.copy_outline(outline, docket, depot_);
-  if (plan_.delivers) depot_.prefetch(docket, frame.size());
+fabric::Frame Freight::receive(fabric::FramePool& pool, Bytes outline, fabric::FrameRef ref) const {
+  fabric::Frame frame = pool.copy_outline(outline, ref, depot_);
+  if (plan_.delivers) depot_.prefetch(ref, frame.size());
   return frame;
 }
 
 bool Freight::send(Cables& cables, PortId port, const fabric::Frame& frame, TrueTime arrival, TrueTime now) const {
-  if (frame.docket() && plan_.trunks[port] != 0) {
-    cables.send_docket(port, frame.outline().first(fabric::kOutlineBytes), frame.docket(), arrival);
+  if (frame.ref() && plan_.trunks[port] != 0) {
+    cables.send_by_ref(port, frame.outline().first(fabric::kOutlineBytes), frame.ref(), arrival);
     return true;
   }
   const Bytes whole = frame.bytes();

@@ -1,4 +1,4 @@
-// How a switch sends media over rings: a docket on each trunk, and the whole frame to anyone else (journal/cables.md).
+// How a switch sends media over rings: a reference on each trunk, and the whole frame to others (journal/cables.md).
 #pragma once
 
 #include <vector>
@@ -27,7 +27,7 @@ class Freight {
 
   /// Media that enters the network here is checked and left in the depot.
   fabric::Frame receive(fabric::FramePool& pool, PortId port, Bytes frame, TrueTime now);
-  fabric::Frame receive(fabric::FramePool& pool, Bytes outline, fabric::FrameRef docket) const;
+  fabric::Frame receive(fabric::FramePool& pool, Bytes outline, fabric::FrameRef ref) const;
 
   /// False if it had to drop a frame that someone might yet have used.
   bool send(Cables& cables, PortId port, const fabric::Frame& frame, TrueTime arrival, TrueTime now) const;

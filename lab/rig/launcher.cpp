@@ -21,7 +21,7 @@ constexpr double kShortestRunToJudgeS = 10;
 
 std::vector<std::string> overload_warnings(const show::Show& show, const ProcessPlant& plant) {
   const auto late_share = [&](NodeId node) {
-    const Vitals& vitals = plant.umbilical(node).vitals();
+    const Vitals& vitals = plant.channel(node).vitals();
     return static_cast<double>(vitals.late_turns) / static_cast<double>(vitals.turns + 1);
   };
   const auto worst = std::ranges::max_element(plant.nodes(), {}, late_share);
@@ -30,7 +30,7 @@ std::vector<std::string> overload_warnings(const show::Show& show, const Process
     warnings.push_back(fmt::format("overloaded: {} was over 5 ms late for {:.0f}% of its turns",
                                    show.nodes[*worst].name, 100 * late_share(*worst)));
   }
-  const auto lenient = [&](NodeId node) { return plant.umbilical(node).vitals().lenient.load(); };
+  const auto lenient = [&](NodeId node) { return plant.channel(node).vitals().lenient.load(); };
   const auto laxest = std::ranges::max_element(plant.nodes(), {}, lenient);
   const double run_s = std::max(seconds(plant.clock().now() - TrueTime{}), kShortestRunToJudgeS);
   if (laxest != plant.nodes().end() && seconds(lenient(*laxest)) > kOverloadedShare * run_s) {
@@ -61,13 +61,13 @@ Launcher::Launcher(const show::Show& show, const show::Scenario& scenario, const
       stalls_(plant.lockstep() ? cores.first(0) : cores, clock_),
       memory_(plant.nodes().size() + 1),
       evidence_(recorder != nullptr ? recorder->conductor() : unrecorded_),
-      share_(fleet ? std::make_unique<fleet::Share>(show, fleet->berth(), plant, evidence_, intercom) : nullptr),
+      share_(fleet ? std::make_unique<fleet::Share>(show, fleet->slot(), plant, evidence_, intercom) : nullptr),
       conductor_(share_ ? worlds::Conductor(show, scenario, options.seed, *share_, *share_, share_.get())
                         : worlds::Conductor(show, scenario, options.seed, plant, evidence_, intercom)),
       requests_({show, plant, conductor_, board_, [this] { return measure(clock_.now()); },
                  std::bind_front(&Launcher::inject, this)}) {
   if (plant.lockstep()) stepper_.emplace(plant, lockstep_step(show));
-  if (fleet) deputy_.emplace(show, scenario, fleet->berth(), fleet->gateway(), *share_, conductor_);
+  if (fleet) deputy_.emplace(show, scenario, fleet->slot(), fleet->gateway(), *share_, conductor_);
 }
 
 Result<evidence::Measurements> Launcher::run(bool rehearsal) {

@@ -27,7 +27,7 @@ class Launcher {
            ProcessPlant& plant, worlds::Recorder* recorder, worlds::Intercom* intercom, fleet::Fleet* fleet,
            std::span<const os::Core> cores);
 
-  void call_usher(const CoreAssignment& seating) {
+  void start_balancer(const CoreAssignment& seating) {
     core_balancer_.emplace(plant_, seating, stalls_, show::latencies(show_).shortest);
   }
   void start_dispatchers(const CoreAssignment& seating) {

@@ -9,8 +9,8 @@ namespace {
 constexpr std::size_t kGulpBytes = 256 << 10;
 constexpr std::size_t kSipBytes = 12 << 10;
 
-/// A docket takes a buffer of the pool like any frame, so it counts as one of the usual length.
-constexpr std::size_t kDocketWeight = 512;
+/// A frame reference takes a buffer of the pool like any frame, so it counts as one of the usual length.
+constexpr std::size_t kFrameRefWeight = 512;
 
 /// Of a host's rings. Most of a switch's are idle in any one turn.
 constexpr std::size_t kForeseenBytes = 512;
@@ -78,9 +78,9 @@ bool MemoryCables::receive(FrameSink& sink) {
   for (PortId port = 0; port < in_.size(); ++port) {
     std::size_t taken = 0;
     const auto hand_over = [&](Bytes message) {
-      const auto [arrival, docket] = take_value<Waybill>(message);
-      taken += docket ? kDocketWeight : message.size();
-      docket ? sink.arrive_by_docket(port, message, docket, arrival) : sink.arrive(port, message, arrival);
+      const auto [arrival, ref] = take_value<Waybill>(message);
+      taken += ref ? kFrameRefWeight : message.size();
+      ref ? sink.arrive_by_ref(port, message, ref, arrival) : sink.arrive(port, message, arrival);
     };
     Lanes& lanes = in_[port].lanes;
     if (lanes.timing) lanes.timing->read(hand_over);

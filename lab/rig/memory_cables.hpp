@@ -36,8 +36,8 @@ class MemoryCables final : public Cables {
   explicit MemoryCables(const std::vector<RingPair>& ports);
 
   void send(PortId port, Bytes frame, TrueTime arrival) override;
-  void send_docket(PortId port, Bytes outline, fabric::FrameRef docket, TrueTime arrival) override {
-    out_[port].write({arrival, docket}, outline);
+  void send_by_ref(PortId port, Bytes outline, fabric::FrameRef ref, TrueTime arrival) override {
+    out_[port].write({arrival, ref}, outline);
   }
   std::optional<TrueTime> send_stamped(PortId, Bytes) override { return std::nullopt; }  // no kernel sees a ring
   void flush(TrueTime /*next_turn*/) override {}
@@ -48,10 +48,10 @@ class MemoryCables final : public Cables {
   CableTotals take_totals() override { return {}; }
 
  private:
-  /// Goes before each frame, or before its outline if there is a docket.
+  /// Goes before each frame, or before its outline if there is a frame reference.
   struct Waybill {
     TrueTime arrival;
-    fabric::FrameRef docket;
+    fabric::FrameRef ref;
   };
 
   /// One direction of one cable. Where a backlog can be long, PTP has a lane of its own, as it has a queue of its own

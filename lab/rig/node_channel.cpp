@@ -34,10 +34,10 @@ Result<NodeChannel> NodeChannel::create(const Briefing& briefing, std::size_t ev
 
 Result<NodeChannel> NodeChannel::attach(Descriptor inherited) {
   return SharedMemory::map(std::move(inherited)).and_then([](SharedMemory&& memory) -> Result<NodeChannel> {
-    NodeChannel umbilical(std::move(memory));
-    if (umbilical.head().mark != kMark)
+    NodeChannel channel(std::move(memory));
+    if (channel.head().mark != kMark)
       return fail("the descriptor is not from a launcher with this build's shared memory");
-    return umbilical;
+    return channel;
   });
 }
 

@@ -169,11 +169,11 @@ Blob touched_heap(std::size_t bytes) {
 /// The bulk of a node's memory, touched while it stands by. When a whole machine powers up at once, that takes half a
 /// second.
 struct Kit {
-  Kit(const show::Show& show, const Briefing& briefing, MutableBytes commons)
+  Kit(const show::Show& show, const Briefing& briefing, MutableBytes run_state)
       : frames(briefing.frames),
-        chain(wake_table_in(commons, show.nodes.size()), briefing.node, briefing.wiring),
+        chain(wake_table_in(run_state, show.nodes.size()), briefing.node, briefing.wiring),
         spare_heap(touched_heap(briefing.heap_bytes)) {
-    if (briefing.lockstep) lockstep = lockstep_in(commons);
+    if (briefing.lockstep) lockstep = lockstep_in(run_state);
     if (briefing.options.stamps != physics::Stamps::kernel) cables = plug_in(briefing, std::nullopt, lockstep);
     if (briefing.freight) freight.emplace(*briefing.freight, show::latencies(show).longest + kStaleMedia);
   }
@@ -189,23 +189,23 @@ struct Kit {
 class Life final : physics::Surroundings, FrameSink {
  public:
   Life(const show::Show& show, const show::Inventory& inventory, const assembly::Boot& boot,
-       const physics::Sources& sources, const Briefing& briefing, const NodeChannel& umbilical, Kit& kit,
-       const Start& start, const SharedRunState& commons, assembly::ControllerServices* office)
+       const physics::Sources& sources, const Briefing& briefing, const NodeChannel& channel, Kit& kit,
+       const Start& start, const SharedRunState& run_state, assembly::ControllerServices* office)
       : briefing_(briefing),
         office_(office),
         is_device_(show.nodes[briefing.node].role == show::Role::device),
         only_listens_(Settings::only_listens(show, briefing.node)),
         chain_(std::move(kit.chain)),
         lockstep_(kit.lockstep),
-        clock_(lockstep_ ? RigClock(*lockstep_) : RigClock(start.epoch, &commons.correction)),
+        clock_(lockstep_ ? RigClock(*lockstep_) : RigClock(start.epoch, &run_state.correction)),
         due_(start.power_up.at),
         sieve_(*this, start.power_up.at, show::latencies(show).longest + kStaleMedia),
-        vitals_(umbilical.vitals()),
+        vitals_(channel.vitals()),
         witnessed_(office && briefing.witnessed ? std::make_unique<WitnessedStore>(office->store(), vitals_) : nullptr),
-        cues_(umbilical.cues()),
-        taps_(umbilical.taps()),
-        names_(umbilical.names()),
-        evidence_(umbilical.evidence()),
+        cues_(channel.cues()),
+        taps_(channel.taps()),
+        names_(channel.names()),
+        evidence_(channel.evidence()),
         cables_(kit.cables ? std::move(kit.cables) : plug_in(briefing, HostClocks::of(clock_))),
         freight_(kit.freight),
         frames_(kit.frames),
@@ -223,7 +223,7 @@ class Life final : physics::Surroundings, FrameSink {
                       ? std::make_unique<native::WallSocket>(node.name, chassis_.platform(), chassis_.ports())
                       : worlds::boot_node(show, briefing.node, worlds::wired_to(chassis_.converters(), boot, inventory),
                                           chassis_.platform(), chassis_.ports(), &desk));
-    if (desk) door_.emplace(show, inventory, *desk, evidence_, [this] { return clock_.now(); });
+    if (desk) recording_api_.emplace(show, inventory, *desk, evidence_, [this] { return clock_.now(); });
   }
 
   void live() {
@@ -333,7 +333,7 @@ class Life final : physics::Surroundings, FrameSink {
     TrueTime wanted = chassis_.turn(now_, next);
     if (is_device_ && !lockstep_) lock_lapses_at_ = now_ + recording::kLockLapse;
     if (office_) {
-      office_->attend(*door_);
+      office_->attend(*recording_api_);
       wanted = chassis_.turn(now_, next);
       tell_names();
     }
@@ -355,9 +355,9 @@ class Life final : physics::Surroundings, FrameSink {
   }
 
   void tell_names() {
-    if (door_->show() == named_ || door_->may_have_old_show()) return;
-    named_ = door_->show();
-    names_.write(pack_stream_names(door_->hardware(), show::from_document(named_->document).value()));
+    if (recording_api_->show() == named_ || recording_api_->may_have_old_show()) return;
+    named_ = recording_api_->show();
+    names_.write(pack_stream_names(recording_api_->hardware(), show::from_document(named_->document).value()));
   }
 
   std::optional<Lanes::Pause> take_turn_in_lane(TrueTime wanted) {
@@ -424,8 +424,8 @@ class Life final : physics::Surroundings, FrameSink {
       return timing_->add(port, frames_.copy(bytes), arrival, chassis_);
     chassis_.receive(port, freight_ ? freight_->receive(frames_, port, bytes, now_) : frames_.copy(bytes), arrival);
   }
-  void arrive_by_docket(PortId port, Bytes outline, fabric::FrameRef docket, TrueTime arrival) override {
-    chassis_.receive(port, freight_->receive(frames_, outline, docket), arrival);
+  void arrive_by_ref(PortId port, Bytes outline, fabric::FrameRef ref, TrueTime arrival) override {
+    chassis_.receive(port, freight_->receive(frames_, outline, ref), arrival);
   }
 
   control::KeyStore& keys() override { return *keys_; }
@@ -468,7 +468,7 @@ class Life final : physics::Surroundings, FrameSink {
   WakeChain chain_;
   std::optional<Lanes> lanes_;
   ListenerRest listener_rest_{briefing_.timetable.rest};
-  std::optional<worlds::RecordingApi> door_;
+  std::optional<worlds::RecordingApi> recording_api_;
   std::optional<Lockstep> lockstep_;
   RigClock clock_;
   TrueTime due_;
@@ -504,10 +504,10 @@ void take_boot_priority(const Seat& seat, const Vitals& vitals) {
 }
 
 /// Nothing, if the run ends before this node has had power.
-std::optional<Start> stand_by(const NodeChannel& umbilical) {
-  umbilical.vitals().standing_by = true;
+std::optional<Start> stand_by(const NodeChannel& channel) {
+  channel.vitals().standing_by = true;
   std::optional<Cue> cue;
-  for (; !cue; umbilical.cues().read([&](Bytes message) { cue = take_value<Cue>(message); }, 1)) {
+  for (; !cue; channel.cues().read([&](Bytes message) { cue = take_value<Cue>(message); }, 1)) {
     sleep_until(next_tick(host_now(), kStandbyPoll));
   }
   if (const Start* start = std::get_if<Start>(&*cue)) return *start;
@@ -518,12 +518,12 @@ std::optional<Start> stand_by(const NodeChannel& umbilical) {
 
 Result<> run_node(Descriptor inherited, const assembly::OpenServices& open_services) {
   prctl(PR_SET_NAME, "corvane");
-  const Result<NodeChannel> umbilical = NodeChannel::attach(std::move(inherited));
-  if (!umbilical) return tl::unexpected(umbilical.error());
-  const Result<std::size_t> frames = umbilical->briefing().map([](const Briefing& it) { return it.frames; });
+  const Result<NodeChannel> channel = NodeChannel::attach(std::move(inherited));
+  if (!channel) return tl::unexpected(channel.error());
+  const Result<std::size_t> frames = channel->briefing().map([](const Briefing& it) { return it.frames; });
   if (!frames) return tl::unexpected(frames.error());
   os::move_heap_to_huge_pages(*frames < kFramesOfABusyNode ? 1 : 2);
-  const Briefing briefing = *umbilical->briefing();
+  const Briefing briefing = *channel->briefing();
   Result<SharedShows> shows = SharedMemory::map(Descriptor(briefing.show)).and_then([](const SharedMemory& memory) {
     return restore<SharedShows>(memory.bytes());
   });
@@ -531,30 +531,30 @@ Result<> run_node(Descriptor inherited, const assembly::OpenServices& open_servi
   show::Show* const show = &shows->hardware;
   const Result<physics::Sources> sources = physics::Sources::load(*show, briefing.options.keys.plant_id);
   if (!sources) return tl::unexpected(sources.error());
-  const Result<SharedMemory> commons = SharedMemory::map(Descriptor(briefing.commons));
-  if (!commons) return tl::unexpected(commons.error());
+  const Result<SharedMemory> run_state = SharedMemory::map(Descriptor(briefing.run_state));
+  if (!run_state) return tl::unexpected(run_state.error());
 
   make_blank_disks(show->nodes[briefing.node], briefing.options);
-  umbilical->touch();
-  commons->touch(0, commons->bytes().size());
-  Kit kit(*show, briefing, commons->bytes());
+  channel->touch();
+  run_state->touch(0, run_state->bytes().size());
+  Kit kit(*show, briefing, run_state->bytes());
   if (kit.lockstep) assembly::take_office_time_from(kit.lockstep->time());
-  take_boot_priority(briefing.seat, umbilical->vitals());
-  const std::optional<Start> start = stand_by(*umbilical);
+  take_boot_priority(briefing.seat, channel->vitals());
+  const std::optional<Start> start = stand_by(*channel);
   if (!start) return {};
   Result<std::unique_ptr<assembly::ControllerServices>> office = nullptr;
   const assembly::Boot boot = with_own_box(worlds::boot_of(*show, shows->inventory, briefing.node, start->power_up),
                                            *show, show->nodes[briefing.node], briefing.options.disks);
   const bool is_spare = start->power_up.spare.front() != 0 || (!boot.place.empty() && boot.place != boot.name);
-  umbilical->vitals().spare = is_spare ? control::holder_of(boot.name) : 0;
+  channel->vitals().spare = is_spare ? control::holder_of(boot.name) : 0;
   if (boot.role == show::Role::controller) {
     office =
         open_services(*boot.file, *show::find_node(*boot.file, boot.name), fate_of_disk(briefing, start->power_up));
   }
   if (!office) return tl::unexpected(office.error());
   *show = worlds::allowing_for(briefing.options.stamps, std::move(*show));
-  const auto& shared = *reinterpret_cast<const SharedRunState*>(commons->bytes().data());
-  Life life(*show, shows->inventory, boot, *sources, briefing, *umbilical, kit, *start, shared, office->get());
+  const auto& shared = *reinterpret_cast<const SharedRunState*>(run_state->bytes().data());
+  Life life(*show, shows->inventory, boot, *sources, briefing, *channel, kit, *start, shared, office->get());
   if (!*office) {
     forget_plant(*show);
     shows->inventory = {};

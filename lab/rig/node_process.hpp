@@ -8,6 +8,6 @@
 namespace corvane::rig {
 
 /// Lives one life, and returns when the launcher says that the run is over.
-Result<> run_node(Descriptor umbilical, const assembly::OpenServices& open_services);
+Result<> run_node(Descriptor channel, const assembly::OpenServices& open_services);
 
 }  // namespace corvane::rig

@@ -43,8 +43,8 @@ void PatchPanel::trace_cables(const show::Show& show) {
       leads_[node].push_back({show.links[id].from(inwards), {id, inwards}});
     }
   }
-  if (!settings_.berth) return;
-  for (const fleet::Crossing& crossing : crossings_of(show, *settings_.berth)) {
+  if (!settings_.machine_slot) return;
+  for (const fleet::Crossing& crossing : crossings_of(show, *settings_.machine_slot)) {
     const auto outwards =
         show.links[crossing.link].upper.node == crossing.near.node ? show::Direction::down : show::Direction::up;
     leads_[crossing.near.node][crossing.near.port].far = {gateway(), static_cast<PortId>(leads_.back().size())};
@@ -77,7 +77,7 @@ Result<> PatchPanel::lay_rings(const show::Show& show) {
       rings_in_[node].push_back(std::move(*ring));
     }
   }
-  if (!settings_.dockets) return {};
+  if (!settings_.frame_refs) return {};
   return build_depot(show, Leg::red).and_then([&] { return build_depot(show, Leg::blue); });
 }
 

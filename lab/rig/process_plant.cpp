@@ -31,7 +31,7 @@ constexpr std::size_t kRecordingBytes = 64 << 20;
 /// Tens of thousands of streams that were added or renamed.
 constexpr std::size_t kNameBytes = 1 << 20;
 
-Result<NodeChannel> umbilical_for(const show::Show& show, const Briefing& briefing, const Demand& demand) {
+Result<NodeChannel> channel_for(const show::Show& show, const Briefing& briefing, const Demand& demand) {
   const physics::ChassisSpec spec = worlds::chassis_spec(show, briefing.options, briefing.node, {});
   return NodeChannel::create(briefing, demand.evidence_bytes + (spec.listen ? kRecordingBytes : 0),
                              demand.evidence_reserve, spec.pcap_ports.empty() ? 0 : kRecordingBytes,
@@ -81,16 +81,16 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
   const std::vector<Demand> demands = demands_of(show);
   Result<SharedMemory> snapshot = SharedMemory::holding(snapshot_of(SharedShows{show, scenario.inventory}));
   if (!snapshot) return tl::unexpected(snapshot.error());
-  Result<SharedMemory> commons = SharedMemory::create(shared_run_bytes(show.nodes.size()));
-  if (!commons) return tl::unexpected(commons.error());
+  Result<SharedMemory> run_state = SharedMemory::create(shared_run_bytes(show.nodes.size()));
+  if (!run_state) return tl::unexpected(run_state.error());
   Result<PatchPanel> panel = PatchPanel::open(show, demands, settings);
   if (!panel) return tl::unexpected(panel.error());
   const Result<> stamping = options.stamps == physics::Stamps::kernel ? panel->stamp_arrivals() : Result<>{};
   if (!stamping) return tl::unexpected(stamping.error());
 
   std::unique_ptr<ProcessPlant> plant(
-      new ProcessPlant(show, std::move(*snapshot), std::move(*commons), std::move(*panel)));
-  if (settings.lockstep) plant->lockstep_ = lockstep_in(plant->commons_.bytes());
+      new ProcessPlant(show, std::move(*snapshot), std::move(*run_state), std::move(*panel)));
+  if (settings.lockstep) plant->lockstep_ = lockstep_in(plant->run_state_.bytes());
   if (settings.schedule == Schedule::chain) enrol_nodes(show, seating, plant->wake_table());
   plant->controllers_ = settings.controllers;
   plant->disks_ = options.disks;
@@ -103,7 +103,7 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
     const Briefing briefing{
         .node = id,
         .show = plant->snapshot_.descriptor(),
-        .commons = plant->commons_.descriptor(),
+        .run_state = plant->run_state_.descriptor(),
         .options = options,
         .wiring = plant->panel_.wiring_of(show, id),
         .rings = plant->panel_.rings_of(id),
@@ -116,15 +116,15 @@ Result<std::unique_ptr<ProcessPlant>> ProcessPlant::launch(const show::Show& sho
         .lockstep = settings.lockstep ? std::optional(lockstep_step(show)) : std::nullopt,
         .frames = demands[id].frames,
         .heap_bytes = heap_bytes_of(show, id),
-        .witnessed = settings.berth && !options.out.empty()};
-    Result<NodeChannel> umbilical = umbilical_for(show, briefing, demands[id]);
-    if (!umbilical) return tl::unexpected(umbilical.error());
+        .witnessed = settings.machine_slot && !options.out.empty()};
+    Result<NodeChannel> channel = channel_for(show, briefing, demands[id]);
+    if (!channel) return tl::unexpected(channel.error());
     std::vector<int> inherited = briefing.wiring.sockets;
     for (const RingPair& port : briefing.rings) inherited.insert(inherited.end(), {port.out, port.in});
     if (briefing.freight) inherited.push_back(briefing.freight->depot);
-    inherited.insert(inherited.end(), {briefing.show, briefing.commons, umbilical->descriptor()});
+    inherited.insert(inherited.end(), {briefing.show, briefing.run_state, channel->descriptor()});
     plant->here_.push_back(id);
-    plant->nodes_.emplace(id, Node{std::move(*umbilical), std::move(inherited)});
+    plant->nodes_.emplace(id, Node{std::move(*channel), std::move(inherited)});
     if (plant->here_.size() == 1 && !settings.upgrade.empty()) {
       if (const Result<> tried = plant->try_program(id, settings.upgrade); !tried) return tl::unexpected(tried.error());
     }
@@ -152,9 +152,9 @@ Result<> ProcessPlant::start(NodeId id) {
   node.child.reset();
   node.dismissed = false;
   node.waiting.clear();
-  node.umbilical.cues().read([](Bytes /*for the last life*/) {});
+  node.channel.cues().read([](Bytes /*for the last life*/) {});
   std::vector<std::string> arguments{command_of(show_.nodes[id].role), show_.nodes[id].name, "--umbilical",
-                                     std::to_string(node.umbilical.descriptor())};
+                                     std::to_string(node.channel.descriptor())};
   if (controllers_.contains(id)) std::ranges::copy(controllers_[id].arguments, std::back_inserter(arguments));
   const char* program = upgrade_.empty() ? nullptr : upgrade_.c_str();
   return Child::start(arguments, node.inherited, layout_of(show_.nodes[id].role), program).map([&](Child&& child) {
@@ -168,7 +168,7 @@ Result<> ProcessPlant::try_program(NodeId id, const std::string& program) {
   const Result<> tried = start(id).and_then([&] { return await_standby(); });
   upgrade_.clear();
   nodes_.at(id).child.reset();
-  nodes_.at(id).umbilical.vitals().standing_by = false;
+  nodes_.at(id).channel.vitals().standing_by = false;
   if (tried) return {};
   return fail("--upgrade-to {}: it cannot run in this build's rig ({}); try that upgrade on native nodes", program,
               tried.error().message);
@@ -177,12 +177,12 @@ Result<> ProcessPlant::try_program(NodeId id, const std::string& program) {
 Result<> ProcessPlant::await_standby() {
   const HostTime deadline = host_now() + kLongestStart;
   for (const NodeId id : here_) {
-    while (!nodes_.at(id).umbilical.vitals().standing_by) {
+    while (!nodes_.at(id).channel.vitals().standing_by) {
       if (const auto how = nodes_.at(id).child->reap()) return fail("{} did not start: {}", show_.nodes[id].name, *how);
       if (host_now() > deadline) return fail("{} did not start in {} s", show_.nodes[id].name, seconds(kLongestStart));
       sleep_until(host_now() + kPoll);
     }
-    nodes_.at(id).umbilical.touch();
+    nodes_.at(id).channel.touch();
   }
   epoch_ = host_now();
   return {};
@@ -246,7 +246,7 @@ pid_t ProcessPlant::process_of(NodeId id) const {
 }
 
 RunningPlant::Process ProcessPlant::process(NodeId node) const {
-  const Vitals& vitals = umbilical(node).vitals();
+  const Vitals& vitals = channel(node).vitals();
   return {.id = process_of(node),
           .powered_at = nodes_.at(node).powered_at,
           .ran = vitals.ran,
@@ -264,7 +264,7 @@ void ProcessPlant::cue(NodeId node, const Cue& cue) {
 void ProcessPlant::pass_cues(NodeId id) {
   Node& node = nodes_.at(id);
   if (lockstep_ && !node.waiting.empty()) lockstep_->request_turn(id, {});
-  while (!node.waiting.empty() && node.umbilical.cues().write(bytes_of(node.waiting.front()))) node.waiting.pop_front();
+  while (!node.waiting.empty() && node.channel.cues().write(bytes_of(node.waiting.front()))) node.waiting.pop_front();
 }
 
 void ProcessPlant::tend() {
@@ -299,7 +299,7 @@ void ProcessPlant::reap(NodeId id) {
 
 // The kernel will give their ids to strangers, which nobody must move.
 void ProcessPlant::forget_threads(NodeId id) const {
-  umbilical(id).vitals().process = 0;
+  channel(id).vitals().process = 0;
   if (Sleeper* sleeper = wake_table().find(id)) sleeper->second_thread = 0;
 }
 
@@ -311,7 +311,7 @@ void ProcessPlant::count_losses(NodeId id) {
 
 std::uint64_t ProcessPlant::datagrams_lost() const {
   std::uint64_t datagrams = panel_.overflowed(panel_.gateway());
-  for (const auto& [id, node] : nodes_) datagrams += node.lost + node.umbilical.vitals().unsent;
+  for (const auto& [id, node] : nodes_) datagrams += node.lost + node.channel.vitals().unsent;
   return datagrams;
 }
 

@@ -46,7 +46,7 @@ class ProcessPlant final : public worlds::Plant, public RunningPlant {
 
   // Where several machines share the show.
   void count_from(HostTime epoch) { epoch_ = epoch; }
-  Correction& correction() const { return commons().correction; }
+  Correction& correction() const { return run_state().correction; }
   std::unique_ptr<Cables> plug_in_gateway(const std::optional<HostClocks>& kernel_stamps) const;
 
   const std::vector<NodeId>& nodes() const override { return here_; }
@@ -56,9 +56,9 @@ class ProcessPlant final : public worlds::Plant, public RunningPlant {
 
   RigClock clock() const { return lockstep_ ? RigClock(*lockstep_) : RigClock(epoch_, &correction()); }
   const std::optional<Lockstep>& lockstep() const { return lockstep_; }
-  SharedRunState& commons() const { return *reinterpret_cast<SharedRunState*>(commons_.bytes().data()); }
-  WakeTable wake_table() const { return wake_table_in(commons_.bytes(), show_.nodes.size()); }
-  const NodeChannel& umbilical(NodeId node) const { return nodes_.at(node).umbilical; }
+  SharedRunState& run_state() const { return *reinterpret_cast<SharedRunState*>(run_state_.bytes().data()); }
+  WakeTable wake_table() const { return wake_table_in(run_state_.bytes(), show_.nodes.size()); }
+  const NodeChannel& channel(NodeId node) const { return nodes_.at(node).channel; }
 
   /// Zero when it has none.
   pid_t process_of(NodeId node) const;
@@ -75,7 +75,7 @@ class ProcessPlant final : public worlds::Plant, public RunningPlant {
 
  private:
   struct Node {
-    NodeChannel umbilical;
+    NodeChannel channel;
     std::vector<int> inherited;
     std::optional<Child> child;
     bool dark = false;  ///< between two lives, when any process that is not dismissed stands by for the next
@@ -87,8 +87,8 @@ class ProcessPlant final : public worlds::Plant, public RunningPlant {
     std::uint64_t lost = 0;
   };
 
-  ProcessPlant(const show::Show& show, SharedMemory snapshot, SharedMemory commons, PatchPanel panel)
-      : show_(show), snapshot_(std::move(snapshot)), commons_(std::move(commons)), panel_(std::move(panel)) {}
+  ProcessPlant(const show::Show& show, SharedMemory snapshot, SharedMemory run_state, PatchPanel panel)
+      : show_(show), snapshot_(std::move(snapshot)), run_state_(std::move(run_state)), panel_(std::move(panel)) {}
 
   Result<> start(NodeId node);
   /// Starts the only node so far from another build, and ends it again once it stands by.
@@ -105,7 +105,7 @@ class ProcessPlant final : public worlds::Plant, public RunningPlant {
 
   const show::Show& show_;
   SharedMemory snapshot_;
-  SharedMemory commons_;
+  SharedMemory run_state_;
   std::optional<Lockstep> lockstep_;
   PatchPanel panel_;
   std::map<NodeId, ControllerPost> controllers_;

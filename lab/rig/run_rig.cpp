@@ -44,15 +44,15 @@ bool has_cores_to_chain(const show::Show& show) {
 }
 
 bool can_chain(const rig::Settings& settings, const show::Show& show, physics::Stamps stamps) {
-  return !settings.berth && settings.cables == rig::CableKind::memory && stamps == physics::Stamps::phy &&
+  return !settings.machine_slot && settings.cables == rig::CableKind::memory && stamps == physics::Stamps::phy &&
          settings.cover.value_or(rig::Cover::none) == rig::Cover::none && !settings.switch_tick &&
          show::census_of(show).busy_cores() <= static_cast<double>(os::allowed_cores().size()) &&
          os::may_run_in_real_time();
 }
 
 rig::Settings with_choices_made(rig::Settings settings, const show::Show& show, physics::Stamps stamps) {
-  const bool big = settings.berth || show::census_of(show).busy_cores() > kMostCoresOverSockets;
-  const bool hurried = !settings.berth && !settings.lockstep && !rig::Settings::is_relaxed(show);
+  const bool big = settings.machine_slot || show::census_of(show).busy_cores() > kMostCoresOverSockets;
+  const bool hurried = !settings.machine_slot && !settings.lockstep && !rig::Settings::is_relaxed(show);
   const bool rings = big || (hurried && stamps == physics::Stamps::phy);
   if (!settings.cables) settings.cables = rings ? rig::CableKind::memory : rig::CableKind::sockets;
   const Duration latency = show::latencies(show).shortest;
@@ -62,7 +62,7 @@ rig::Settings with_choices_made(rig::Settings settings, const show::Show& show, 
   }
   if (!settings.schedule) settings.schedule = hurried ? rig::Schedule::relay : rig::Schedule::ticks;
   if (settings.lockstep || settings.schedule == rig::Schedule::chain) settings.cover = rig::Cover::none;
-  if (!settings.cover) settings.cover = settings.berth ? rig::Cover::roaming : rig::Cover::usher;
+  if (!settings.cover) settings.cover = settings.machine_slot ? rig::Cover::roaming : rig::Cover::balancer;
   const bool quick = !big && settings.cables == rig::CableKind::memory && settings.schedule == rig::Schedule::relay;
   if (!settings.switch_tick && quick) settings.switch_tick = kShortRelayStep;
   if (big && latency >= kLeastLatencyForSlowListeners) settings.listener_tick = kSlowListenerTick;
@@ -76,7 +76,7 @@ rig::Settings with_choices_made(rig::Settings settings, const show::Show& show, 
 
 rig::CoreAssignment seating_for(const show::Show& show, const rig::Settings& settings,
                                 std::span<const os::Core> cores) {
-  if (settings.berth) return seat_machine(show, *settings.berth, cores);
+  if (settings.machine_slot) return seat_machine(show, *settings.machine_slot, cores);
   const bool pinned = !settings.lockstep && os::may_run_in_real_time();
   return pinned ? rig::seat_nodes(show, cores, settings) : rig::seat_anywhere(show, cores);
 }
@@ -94,15 +94,16 @@ Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& as_writ
   }
   const rig::HostTime began = rig::host_now();
   const std::vector<os::Core> cores = os::allowed_cores();
-  const std::optional<std::string> warning = settings.berth || settings.lockstep ? std::nullopt : rig::too_small(show);
+  const std::optional<std::string> warning =
+      settings.machine_slot || settings.lockstep ? std::nullopt : rig::too_small(show);
   if (warning) print_log("corvane: warning: {}\n", *warning);
   os::raise_descriptor_limit();
 
   // A bad WAV file is reported once from here, rather than by every node.
   if (const auto sources = physics::Sources::load(show); !sources) return tl::unexpected(sources.error());
-  Result<fleet::TunnelSocket> socket = settings.berth
-                                           ? fleet::TunnelSocket::open(*settings.berth, show::latencies(show).longest)
-                                           : fleet::TunnelSocket();
+  Result<fleet::TunnelSocket> socket =
+      settings.machine_slot ? fleet::TunnelSocket::open(*settings.machine_slot, show::latencies(show).longest)
+                            : fleet::TunnelSocket();
   if (!socket) return tl::unexpected(socket.error());
   const auto recorder =
       options.out.empty() ? nullptr : Recorder::open(settings.lockstep ? "lockstep" : "rig", show, scenario, options);
@@ -112,14 +113,14 @@ Result<RunOutcome> run_rig(const show::Show& show, const show::Scenario& as_writ
       rig::ProcessPlant::launch(show, scenario, options, chosen, seating);
   if (!plant) return tl::unexpected(plant.error());
   const auto others =
-      settings.berth ? fleet::Fleet::join(show, options, chosen, seating, std::move(*socket), **plant) : nullptr;
+      settings.machine_slot ? fleet::Fleet::join(show, options, chosen, seating, std::move(*socket), **plant) : nullptr;
   if (!others) return tl::unexpected(others.error());
 
   os::keep_to(seating.backstage);
   rig::Launcher launcher(show, scenario, options, **plant, recorder->get(), settings.intercom, others->get(),
                          seating.stage());
   if (chosen.schedule == rig::Schedule::chain) launcher.start_dispatchers(seating);
-  if (chosen.cover == rig::Cover::usher) launcher.call_usher(seating);
+  if (chosen.cover == rig::Cover::balancer) launcher.start_balancer(seating);
   Result<evidence::Measurements> measured = launcher.run(settings.rehearsal);
   os::keep_to(cores);
   if (!measured) return tl::unexpected(measured.error());

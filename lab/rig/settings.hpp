@@ -27,8 +27,8 @@ enum class CableKind { sockets, memory };
 enum class Schedule { ticks, relay, chain };
 
 /// What is done for the nodes of a core that the host has slowed or stopped (journal/rig-tail.md).
-/// The usher is the default on one machine, and roaming across several, where the usher has not been tried.
-enum class Cover { none, roaming, usher };
+/// The balancer is the default on one machine, and roaming across several, where the balancer has not been tried.
+enum class Cover { none, roaming, balancer };
 
 struct Settings {
   /// Rig time waits for the slowest node (lockstep.hpp), so a run gives the same verdict on any machine: the club held
@@ -43,7 +43,7 @@ struct Settings {
   std::optional<Duration> sender_tick;      ///< in a relay, for switches and for hosts that send
   std::optional<Duration> listener_tick;    ///< in a relay, for devices that only listen
   Duration host_rest{};                     ///< in a chain: see Timetable::rest
-  bool dockets = true;                      ///< over rings, for media between switches
+  bool frame_refs = true;                   ///< over rings, for media between switches
   std::optional<std::size_t> bundle_bytes;  ///< the longest datagram on a cable, else run_rig() chooses
   bool rehearsal = true;                    ///< `status` and `fault` prefer a plant that is not one
   std::string upgrade;                      ///< if given, the program that a node runs once it has been restarted
@@ -51,10 +51,10 @@ struct Settings {
   /// takes processor time. Turn it on to trace a gap. See journal/where-the-time-goes.md.
   bool profile = false;
   std::map<NodeId, ControllerPost> controllers;
-  worlds::Intercom* intercom = nullptr;     ///< to them, for the crew's events
-  std::optional<fleet::MachineSlot> berth;  ///< where several machines share the show
+  worlds::Intercom* intercom = nullptr;            ///< to them, for the crew's events
+  std::optional<fleet::MachineSlot> machine_slot;  ///< where several machines share the show
 
-  bool runs_here(NodeId node) const { return !berth || berth->holds(node); }
+  bool runs_here(NodeId node) const { return !machine_slot || machine_slot->holds(node); }
 
   /// Between a node's turns. Turns are costly, so a show with latency to spare takes fewer.
   Duration tick_of(const show::Show& show, NodeId node) const {

@@ -12,11 +12,11 @@ struct alignas(64) SharedRunState {
 };
 
 /// The barrier follows the SharedRunState in their shared memory.
-inline Lockstep lockstep_in(MutableBytes commons) { return Lockstep(commons.subspan(sizeof(SharedRunState))); }
+inline Lockstep lockstep_in(MutableBytes run_state) { return Lockstep(run_state.subspan(sizeof(SharedRunState))); }
 
 /// The table comes last.
-inline WakeTable wake_table_in(MutableBytes commons, std::size_t nodes) {
-  return {commons.subspan(sizeof(SharedRunState) + Lockstep::footprint(nodes)), nodes};
+inline WakeTable wake_table_in(MutableBytes run_state, std::size_t nodes) {
+  return {run_state.subspan(sizeof(SharedRunState) + Lockstep::footprint(nodes)), nodes};
 }
 
 inline std::size_t shared_run_bytes(std::size_t nodes) {

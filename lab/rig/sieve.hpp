@@ -36,8 +36,8 @@ class Sieve final : FrameSink {
   void arrive(PortId port, Bytes frame, TrueTime arrival) override {
     if (keeps(frame, arrival)) node_.arrive(port, frame, arrival);
   }
-  void arrive_by_docket(PortId port, Bytes outline, fabric::FrameRef docket, TrueTime arrival) override {
-    if (keeps(outline, arrival)) node_.arrive_by_docket(port, outline, docket, arrival);
+  void arrive_by_ref(PortId port, Bytes outline, fabric::FrameRef ref, TrueTime arrival) override {
+    if (keeps(outline, arrival)) node_.arrive_by_ref(port, outline, ref, arrival);
   }
 
   bool keeps(Bytes frame, TrueTime arrival) {

@@ -13,8 +13,8 @@ class SplitCables final : public Cables {
       : rings_(rings), sockets_(std::move(wiring), clocks) {}
 
   void send(PortId port, Bytes frame, TrueTime arrival) override { rings_.send(port, frame, arrival); }
-  void send_docket(PortId port, Bytes outline, fabric::FrameRef docket, TrueTime arrival) override {
-    rings_.send_docket(port, outline, docket, arrival);
+  void send_by_ref(PortId port, Bytes outline, fabric::FrameRef ref, TrueTime arrival) override {
+    rings_.send_by_ref(port, outline, ref, arrival);
   }
   std::optional<TrueTime> send_stamped(PortId port, Bytes frame) override { return sockets_.send_stamped(port, frame); }
   void flush(TrueTime next_turn) override { rings_.flush(next_turn); }

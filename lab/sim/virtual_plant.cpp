@@ -64,12 +64,12 @@ VirtualPlant::VirtualPlant(const show::Show& show, const show::Inventory& invent
       needs_(show.nodes.size()),
       shares_(workers_.threads()) {
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
-    berths_.push_back(std::make_unique<NodeSlot>(*this, node));
+    slots_.push_back(std::make_unique<NodeSlot>(*this, node));
     if (show.nodes[node].role == show::Role::controller) controllers_.push_back(node);
-    berths_[node]->uplinks = show::uplink_of(show, node, show.nodes[node].network).has_value();
+    slots_[node]->uplinks = show::uplink_of(show, node, show.nodes[node].network).has_value();
   }
   for (const show::Stream& stream : show.streams) {
-    berths_[stream.sender]->sends_audio |= std::holds_alternative<media::AudioFormat>(stream.media.format);
+    slots_[stream.sender]->sends_audio |= std::holds_alternative<media::AudioFormat>(stream.media.format);
   }
   if (controllers_.size() > 1 && !options.has_separate_stores) medium(controllers_.front()).shared = true;
   share_out();
@@ -89,11 +89,11 @@ void VirtualPlant::share_out() {
   }
 }
 
-// A chassis holds frames from other berths' pools.
+// A chassis holds frames from other nodes' pools.
 VirtualPlant::~VirtualPlant() {
-  for (const auto& berth : berths_) {
-    berth->chassis.reset();
-    berth->mounted.reset();
+  for (const auto& slot : slots_) {
+    slot->chassis.reset();
+    slot->mounted.reset();
   }
 }
 
@@ -160,142 +160,142 @@ TrueTime VirtualPlant::window_end() const {
 }
 
 void VirtualPlant::send_from_host(NodeId host) {
-  fabric::PortBank& ports = berths_[host]->chassis->ports();
+  fabric::PortBank& ports = slots_[host]->chassis->ports();
   ports.transmit(ports.all(), until_);
 }
 
 void VirtualPlant::forward_up(NodeId node) {
-  physics::Chassis& chassis = *berths_[node]->chassis;
+  physics::Chassis& chassis = *slots_[node]->chassis;
   chassis.ports().offer_from(now_, until_);
   chassis.deliver({1, chassis.ports().count()}, until_);
   chassis.ports().transmit({0, 1}, until_);
 }
 
 void VirtualPlant::forward_down(NodeId node) {
-  NodeSlot& berth = *berths_[node];
-  physics::Chassis& chassis = *berth.chassis;
+  NodeSlot& slot = *slots_[node];
+  physics::Chassis& chassis = *slot.chassis;
   chassis.ports().offer_from(now_, until_);
   chassis.deliver(chassis.ports().all(), until_);
   chassis.run();
-  chassis.ports().transmit({berth.uplinks, chassis.ports().count()}, until_);
-  note_needs(berth);
+  chassis.ports().transmit({slot.uplinks, chassis.ports().count()}, until_);
+  note_needs(slot);
 }
 
 // Each of a host's turns is at its exact instant, so that deadlines are met or missed to the nanosecond.
 void VirtualPlant::catch_up(NodeId host) {
-  NodeSlot& berth = *berths_[host];
-  physics::Chassis& chassis = *berth.chassis;
+  NodeSlot& slot = *slots_[host];
+  physics::Chassis& chassis = *slot.chassis;
   chassis.ports().offer_from(until_, until_);
   if (shares_.size() > 1) chassis.ports().prefetch();
   for (TrueTime turn; (turn = chassis.next_turn()) <= until_;) {
     chassis.deliver(chassis.ports().all(), std::max(turn, now_));
     chassis.run();
   }
-  note_needs(berth);
+  note_needs(slot);
 }
 
-void VirtualPlant::note_needs(const NodeSlot& berth) {
-  Needs& needs = needs_[berth.node];
+void VirtualPlant::note_needs(const NodeSlot& slot) {
+  Needs& needs = needs_[slot.node];
   needs.mail.store(false, std::memory_order_relaxed);
-  const bool awake = berth.chassis && !berth.frozen;
-  needs.turn = awake ? berth.chassis->next_turn() : TrueTime::never();
-  needs.transmission = awake ? berth.chassis->next_transmission() : TrueTime::never();
-  needs.capture = awake && berth.sends_audio ? berth.chassis->next_capture(packet_time_) : TrueTime::never();
+  const bool awake = slot.chassis && !slot.frozen;
+  needs.turn = awake ? slot.chassis->next_turn() : TrueTime::never();
+  needs.transmission = awake ? slot.chassis->next_transmission() : TrueTime::never();
+  needs.capture = awake && slot.sends_audio ? slot.chassis->next_capture(packet_time_) : TrueTime::never();
 }
 
 // ---- The conductor's orders, which come between windows
 
 void VirtualPlant::power_on(NodeId node, const physics::PowerUp& power_up) {
-  NodeSlot& berth = *berths_[node];
+  NodeSlot& slot = *slots_[node];
   if (power_up.disk == show::DiskState::foreign) {
     if (foreign_disks_.empty()) foreign_disks_ = disks_of_another_show(show_, options_.seed);
     medium(node).log = foreign_disks_[node];
   }
-  berth.mounted.emplace(medium(node), power_up.disk,
-                        physics::draws(options_.seed, physics::Draw::disk, node, power_up.life),
-                        [this] { return now_; });
-  berth.link_mounted.emplace(berth.link_medium, power_up.disk,
-                             physics::draws(options_.seed, physics::Draw::link_disk, node, power_up.life),
-                             [this] { return now_; });
+  slot.mounted.emplace(medium(node), power_up.disk,
+                       physics::draws(options_.seed, physics::Draw::disk, node, power_up.life),
+                       [this] { return now_; });
+  slot.link_mounted.emplace(slot.link_medium, power_up.disk,
+                            physics::draws(options_.seed, physics::Draw::link_disk, node, power_up.life),
+                            [this] { return now_; });
   const assembly::Boot boot = boot_of(show_, inventory_, node, power_up);
-  berth.box = boot.name;
+  slot.box = boot.name;
   const control::Keyring given = keys_given_to(boot, options_.keys);
-  if (!berth.key_store || given.box.empty() || power_up.disk != show::DiskState::kept) berth.key_store.emplace(given);
+  if (!slot.key_store || given.box.empty() || power_up.disk != show::DiskState::kept) slot.key_store.emplace(given);
   physics::Chassis& chassis =
-      berth.chassis.emplace(show_, sources_, chassis_spec(show_, options_, node, power_up), berth, berth, berth.frames);
+      slot.chassis.emplace(show_, sources_, chassis_spec(show_, options_, node, power_up), slot, slot, slot.frames);
   chassis.ports().offer_from(now_, now_);
   if (show_.nodes[node].role == show::Role::device) chassis.witness_arrivals();
   control::ControllerApi* desk = nullptr;
   const auto comes_in_here = [&](const show::Stream& stream) { return physics::socket_of_feed(show_, stream) == node; };
   if (std::ranges::any_of(show_.streams, comes_in_here)) {
     chassis.seat(std::make_unique<FeedSender>(show_, node, chassis.platform(), chassis.ports()));
-    return plug_in(berth);
+    return plug_in(slot);
   }
   chassis.seat(boot.file == &show_ ? options_.assemble(show_, node, chassis.platform(), chassis.ports(), &desk)
                                    : boot_node(show_, node, wired_to(chassis.converters(), boot, inventory_),
                                                chassis.platform(), chassis.ports(), &desk));
-  if (desk) berth.door.emplace(show_, inventory_, *desk, berth, [&chassis] { return chassis.now(); });
-  plug_in(berth);
+  if (desk) slot.recording_api.emplace(show_, inventory_, *desk, slot, [&chassis] { return chassis.now(); });
+  plug_in(slot);
 }
 
 void VirtualPlant::power_off(NodeId node) {
-  NodeSlot& berth = *berths_[node];
-  berth.chassis->settle(now_);
-  berth.chassis.reset();
-  berth.mounted.reset();
-  berth.link_mounted.reset();
+  NodeSlot& slot = *slots_[node];
+  slot.chassis->settle(now_);
+  slot.chassis.reset();
+  slot.mounted.reset();
+  slot.link_mounted.reset();
   set_frozen(node, false);
 }
 
 void VirtualPlant::set_frozen(NodeId node, bool frozen) {
-  berths_[node]->frozen = frozen;
-  plug_in(*berths_[node]);
+  slots_[node]->frozen = frozen;
+  plug_in(*slots_[node]);
 }
 
-void VirtualPlant::plug_in(NodeSlot& berth) {
-  for (PortId port = 0; port < berth.leads.size(); ++port) {
-    const show::LinkEnd end = berth.leads[port].far_end;
-    Lead& lead = berths_[end.node]->leads[end.port];
-    lead.inbox = berth.chassis ? &berth.chassis->ports().inbox(port) : nullptr;
-    lead.mail = berth.frozen ? nullptr : &needs_[berth.node].mail;
+void VirtualPlant::plug_in(NodeSlot& slot) {
+  for (PortId port = 0; port < slot.leads.size(); ++port) {
+    const show::LinkEnd end = slot.leads[port].far_end;
+    Lead& lead = slots_[end.node]->leads[end.port];
+    lead.inbox = slot.chassis ? &slot.chassis->ports().inbox(port) : nullptr;
+    lead.mail = slot.frozen ? nullptr : &needs_[slot.node].mail;
   }
-  note_orders(berth);
+  note_orders(slot);
 }
 
-void VirtualPlant::note_orders(const NodeSlot& berth) {
-  note_needs(berth);
+void VirtualPlant::note_orders(const NodeSlot& slot) {
+  note_needs(slot);
   ordered_ = true;
 }
 
 void VirtualPlant::order(NodeId node, const physics::Order& order) {
-  berths_[node]->chassis->obey(order, now_);
-  note_orders(*berths_[node]);
+  slots_[node]->chassis->obey(order, now_);
+  note_orders(*slots_[node]);
 }
 
 bool VirtualPlant::at_desk(NodeId controller, const std::function<void(control::ControllerApi&)>& visit) {
-  NodeSlot& berth = *berths_[controller];
-  if (!berth.chassis || berth.frozen) return false;
-  physics::Chassis& chassis = *berth.chassis;
+  NodeSlot& slot = *slots_[controller];
+  if (!slot.chassis || slot.frozen) return false;
+  physics::Chassis& chassis = *slot.chassis;
   chassis.ports().offer_from(now_, now_);
   chassis.deliver(chassis.ports().all(), now_);
-  visit(*berth.door);
+  visit(*slot.recording_api);
   chassis.run();
-  note_orders(berth);
+  note_orders(slot);
   return true;
 }
 
 physics::Medium& VirtualPlant::medium(NodeId node) {
   const bool is_shared = show_.nodes[node].role == show::Role::controller && !options_.has_separate_stores;
-  return berths_[is_shared ? controllers_.front() : node]->medium;
+  return slots_[is_shared ? controllers_.front() : node]->medium;
 }
 
 void VirtualPlant::finish() {
-  for (const auto& berth : berths_) {
-    if (berth->chassis) berth->chassis->finish(now_);
+  for (const auto& slot : slots_) {
+    if (slot->chassis) slot->chassis->finish(now_);
   }
 }
 
-// ---- A berth
+// ---- A node's slot
 
 VirtualPlant::NodeSlot::NodeSlot(VirtualPlant& owner, NodeId id)
     : plant(owner), node(id), witness(owner.recorder_.node(id)), frames(0, owner.workers_.threads() > 1) {

@@ -38,7 +38,7 @@ class VirtualPlant final : public Plant {
   bool at_desk(NodeId controller, const std::function<void(control::ControllerApi&)>& visit);
 
   /// The name of the box on a node's cables. Empty while none has power there.
-  std::string box_on(NodeId node) const { return berths_[node]->chassis ? berths_[node]->box : ""; }
+  std::string box_on(NodeId node) const { return slots_[node]->chassis ? slots_[node]->box : ""; }
 
   /// What a node's disk holds, through all its lives. Several controllers have one between them.
   physics::Medium& medium(NodeId node);
@@ -83,10 +83,10 @@ class VirtualPlant final : public Plant {
     std::optional<physics::ModelledDisk> link_mounted;
     std::optional<control::KeyStore> key_store;
     std::optional<physics::Chassis> chassis;
-    std::optional<RecordingApi> door;
+    std::optional<RecordingApi> recording_api;
   };
 
-  /// When a node next needs the sweep. Apart from the berths, so that finding the busy ones is quick.
+  /// When a node next needs the sweep. Apart from the slots, so that finding the busy ones is quick.
   struct alignas(64) Needs {
     TrueTime turn = TrueTime::never();
     TrueTime transmission = TrueTime::never();
@@ -114,9 +114,9 @@ class VirtualPlant final : public Plant {
   void forward_up(NodeId node);
   void forward_down(NodeId node);
   void catch_up(NodeId host);
-  void note_needs(const NodeSlot& berth);
-  void note_orders(const NodeSlot& berth);
-  void plug_in(NodeSlot& berth);
+  void note_needs(const NodeSlot& slot);
+  void note_orders(const NodeSlot& slot);
+  void plug_in(NodeSlot& slot);
 
   const show::Show& show_;
   const show::Inventory& inventory_;
@@ -126,7 +126,7 @@ class VirtualPlant final : public Plant {
   StatusListener on_status_;
   Workers workers_;
   Duration packet_time_;
-  std::vector<std::unique_ptr<NodeSlot>> berths_;
+  std::vector<std::unique_ptr<NodeSlot>> slots_;
   std::vector<Needs> needs_;
   std::vector<Share> shares_;
   std::size_t depth_ = 0;  ///< in tiers

@@ -263,8 +263,8 @@ void find_reserve(const Scene& scene, std::vector<Alarm>& alarms) {
 
 void find_wrong_calendars(const Scene& scene, std::vector<Alarm>& alarms) {
   for (const NodeId node : grandmasters_of(scene.show)) {
-    const control::StatusReport* bulletin = scene.hearsay.from(node);
-    const Duration error = bulletin ? bulletin->calendar_error.value_or(0ns) : 0ns;
+    const control::StatusReport* report = scene.hearsay.from(node);
+    const Duration error = report ? report->calendar_error.value_or(0ns) : 0ns;
     if (abs(error) < kWrongCalendar) continue;
     const std::string& name = scene.show.nodes[node].name;
     alarms.push_back({name,
@@ -283,8 +283,8 @@ void find_wrong_calendars(const Scene& scene, std::vector<Alarm>& alarms) {
 /// Both ends of a cable report it. The alarm names the lower, since a host takes orders where a switch may not.
 void find_grown_round_trips(const Scene& scene, std::vector<Alarm>& alarms) {
   const auto growth_at = [&](show::LinkEnd end) {
-    const control::StatusReport* bulletin = scene.hearsay.from(end.node);
-    return bulletin && end.port < bulletin->ports.size() ? bulletin->ports[end.port].untrusted_growth : 0ns;
+    const control::StatusReport* report = scene.hearsay.from(end.node);
+    return report && end.port < report->ports.size() ? report->ports[end.port].untrusted_growth : 0ns;
   };
   for (LinkId id = 0; id < scene.show.links.size(); ++id) {
     const show::Link& link = scene.show.links[id];
@@ -309,8 +309,8 @@ void find_grown_round_trips(const Scene& scene, std::vector<Alarm>& alarms) {
 
 void find_bad_references(const Scene& scene, std::vector<Alarm>& alarms) {
   for (const NodeId node : grandmasters_of(scene.show)) {
-    const control::StatusReport* bulletin = scene.hearsay.from(node);
-    const timing::ReferenceStatus status = bulletin ? bulletin->reference : timing::ReferenceStatus{};
+    const control::StatusReport* report = scene.hearsay.from(node);
+    const timing::ReferenceStatus status = report ? report->reference : timing::ReferenceStatus{};
     const bool lost = status.state == timing::ReferenceState::lost;
     if (!lost && status.state != timing::ReferenceState::distrusted) continue;
     const std::string& name = scene.show.nodes[node].name;

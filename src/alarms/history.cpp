@@ -22,9 +22,9 @@ void History::add(const Hearsay& hearsay, const std::vector<Beat>& beats, Durati
   Beat worst;
   float widest = NAN;
   for (NodeId node = 0; node < show_.nodes.size(); ++node) {
-    const control::StatusReport* bulletin = hearsay.from(node);
-    const bool bounded = bulletin && bulletin->clock.bound != Duration::max();
-    const float bound = bounded ? static_cast<float>(bulletin->clock.bound.count()) : NAN;
+    const control::StatusReport* report = hearsay.from(node);
+    const bool bounded = report && report->clock.bound != Duration::max();
+    const float bound = bounded ? static_cast<float>(report->clock.bound.count()) : NAN;
     points_[(node + 1) * kLength + slot] = point_of(beats[node], bound);
     fold(beats[node], worst);
     if (show_.nodes[node].role == show::Role::device) widest = std::fmax(widest, bound);

@@ -33,10 +33,10 @@ struct Survey {
   }
 };
 
-/// A survey's bulletins by node, and how far each can still be believed.
+/// A survey's status reports by node, and how far each can still be believed.
 class Hearsay {
  public:
-  /// It has missed a bulletin. That proves nothing, but what it last said may be out of date.
+  /// It has missed a status report. That proves nothing, but what it last said may be out of date.
   static constexpr Duration kQuiet = control::kStatusReportInterval + 150ms;
   /// It has missed three.
   static constexpr Duration kSilent = 3 * control::kStatusReportInterval + 100ms;
@@ -62,11 +62,11 @@ class Hearsay {
   }
 
   /// Null once the node is silent.
-  const control::StatusReport* from(NodeId node) const { return is_silent(node) ? nullptr : &notices_[node]->bulletin; }
+  const control::StatusReport* from(NodeId node) const { return is_silent(node) ? nullptr : &notices_[node]->report; }
 
   const control::PortReport* on(NodeId node, PortId port) const {
-    const control::StatusReport* bulletin = from(node);
-    return bulletin && port < bulletin->ports.size() ? &bulletin->ports[port] : nullptr;
+    const control::StatusReport* report = from(node);
+    return report && port < report->ports.size() ? &report->ports[port] : nullptr;
   }
 
  private:

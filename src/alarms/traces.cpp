@@ -8,7 +8,7 @@
 namespace corvane::alarms {
 namespace {
 
-/// A receiver that sends bulletins has answered the controller by then, unless the controller's messages are lost.
+/// A receiver that sends status reports has answered the controller by then, unless the controller's messages are lost.
 constexpr Duration kLongestHandshake = 3s;
 
 std::uint64_t due(const media::RouteStats& stats) { return stats.played + stats.gaps; }

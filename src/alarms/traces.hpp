@@ -79,7 +79,7 @@ class Tracer {
     PerLeg<std::vector<show::Hop>> path;
     std::optional<media::RouteStats> stats;
     std::array<Second, 3> seconds;       ///< the newest first
-    std::optional<Duration> deaf_since;  ///< its receiver sends bulletins, and has not answered the controller
+    std::optional<Duration> deaf_since;  ///< its receiver sends status reports, and has not answered the controller
   };
 
   static void remember(Memory& memory, const media::Route& route, const media::RouteStats& stats, Duration now);

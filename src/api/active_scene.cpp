@@ -27,17 +27,17 @@ class LogFollower {
   }
 
   std::string active_scene() const {
-    const std::optional<ShowTime> now = service_.lookout.show_time_at(StatusPoller::now());
+    const std::optional<ShowTime> now = service_.poller.show_time_at(StatusPoller::now());
     // Only a receiver can show that the store is old.
     const auto is_heard = [](const control::ListedDevice& it) { return it.reconciled; };
-    return now && std::ranges::any_of(service_.lookout.survey().devices, is_heard) ? history_.active_at(*now) : "";
+    return now && std::ranges::any_of(service_.poller.survey().devices, is_heard) ? history_.active_at(*now) : "";
   }
 
  private:
   /// Answers and events come in order, so an answer that is awaited covers every event that comes before it.
   void read_on() {
     if (std::exchange(is_reading_, true)) return;
-    service_.hatch.ask(
+    service_.controller_queue.ask(
         [after = read_to_](control::ControllerApi& desk) {
           const control::Leadership leadership = desk.leadership();
           return std::pair(leadership.leading ? leadership.epoch : 0, desk.log(after, kEntriesAtOnce));
@@ -100,7 +100,7 @@ std::string RecallHistory::active_at(ShowTime now) const {
 
 void serve_active_scene(Service& service) {
   const auto follower = std::make_shared<LogFollower>(service);
-  service.hatch.subscribe([follower](const control::Event& event) { follower->hear(event); });
+  service.controller_queue.subscribe([follower](const control::Event& event) { follower->hear(event); });
   service.active_scene = [follower] { return follower->active_scene(); };
   service.health_additions.emplace_back([follower](Json& health) {
     const std::string scene = follower->active_scene();

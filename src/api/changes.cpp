@@ -72,7 +72,7 @@ class Changes {
     const auto sent = std::make_shared<const control::Request>(std::move(request));
     const Urgency urgency = urgency_of(*sent);
     if (is_of_mutes(*sent) && !call.caller.is_late && !service_.knows_a_leader() &&
-        service_.hatch.has_room_for(urgency))
+        service_.controller_queue.has_room_for(urgency))
       mute_without_leader(call, sent);
     if (call.caller.role < Role::operator_) return submit_for_guest(call, sent);
     submit_with(
@@ -156,7 +156,7 @@ class Changes {
       // It has no outcome, since a leader that this controller cannot see may give the same client one.
       call.answer({{"error", "no controller is known to lead: " + effect}, {"code", "sent-without-leader"}}, 503);
     };
-    service_.hatch.ask(
+    service_.controller_queue.ask(
         [request, checked](control::ControllerApi& desk) { return desk.mute_without_leader(*request, checked); }, use,
         urgency);
   }
@@ -198,7 +198,7 @@ class Changes {
       unsaved.reason += "; the store does not have it yet, so it would be lost with the controller";
       answer(call, unsaved, rest);
     };
-    service_.hatch.ask([id = pending.id](control::ControllerApi& desk) { return desk.has_stored(id); }, use);
+    service_.controller_queue.ask([id = pending.id](control::ControllerApi& desk) { return desk.has_stored(id); }, use);
   }
 
   void answer_or_hold(const Call& call, const Reply& reply, Duration wait, Duration waited = {}) {
@@ -271,7 +271,7 @@ void serve_changes(Service& service) {
   service.router.add({"GET", "/api/v1/requests/{id}", Role::viewer, [changes](const Call& call, std::string_view) {
                         changes->look_up(call, call.text("id"), wait_of(call, 0), 404);
                       }});
-  service.hatch.subscribe([changes](const control::Event& event) { changes->hear(event); });
+  service.controller_queue.subscribe([changes](const control::Event& event) { changes->hear(event); });
 }
 
 }  // namespace corvane::api

@@ -35,11 +35,11 @@ class Audience {
 
   /// It goes by way of the controller's thread, to vouch for that too.
   void beat() {
-    service_.hatch.ask([](control::ControllerApi& desk) { return desk.show_time(); },
-                       [this](std::optional<ShowTime> time) {
-                         tell(event("heartbeat", {{"time", json_of(time)}}));
-                         service_.server->after(kHeartbeat, [this] { beat(); });
-                       });
+    service_.controller_queue.ask([](control::ControllerApi& desk) { return desk.show_time(); },
+                                  [this](std::optional<ShowTime> time) {
+                                    tell(event("heartbeat", {{"time", json_of(time)}}));
+                                    service_.server->after(kHeartbeat, [this] { beat(); });
+                                  });
   }
 
  private:
@@ -73,7 +73,7 @@ void serve_events(Service& service) {
   const auto audience = std::make_shared<Audience>(service);
   service.router.add({"GET", "/api/v1/events", Role::viewer,
                       [audience](const Call& call, std::string_view) { audience->admit(call); }});
-  service.hatch.subscribe([audience](const control::Event& news) { audience->hear(news); });
+  service.controller_queue.subscribe([audience](const control::Event& news) { audience->hear(news); });
   audience->beat();
 }
 

@@ -24,7 +24,7 @@ std::optional<NodeId> node_named(const Service& service, const Call& call, const
 }
 
 Json health_of(Service& service) {
-  Json view = view_of_health(service.show, service.lookout);
+  Json view = view_of_health(service.show, service.poller);
   view["controller"] = service.describe(service.leadership());
   for (const auto& [address, answers] : service.etcd_members()) {
     if (!answers)
@@ -34,7 +34,7 @@ Json health_of(Service& service) {
   view["peers"] = Json::array();
   for (const http::Address& peer : service.router.access().peers()) view["peers"].push_back(peer.url());
   view["show_version"] = service.version;
-  view["time_of_day_offset_s"] = service.lookout.time_zone().offset() / 1s;
+  view["time_of_day_offset_s"] = service.poller.time_zone().offset() / 1s;
   view["rehearsal"] = service.launcher.has_value();
   for (const auto& add_to : service.health_additions) add_to(view);
   return view;
@@ -80,33 +80,31 @@ void get_topology(Service& service, const Call& call) {
       call, [](control::ControllerApi&) { return true; }, answer);
 }
 
-void get_telemetry(Service& service, const Call& call) {
-  call.answer(view_of_telemetry(service.show, service.lookout));
-}
+void get_telemetry(Service& service, const Call& call) { call.answer(view_of_telemetry(service.show, service.poller)); }
 
 void get_history(Service& service, const Call& call) {
-  if (call.text("node").empty()) return call.answer(view_of_history(service.lookout, std::nullopt));
+  if (call.text("node").empty()) return call.answer(view_of_history(service.poller, std::nullopt));
   if (const auto node = node_named(service, call, call.text("node")))
-    call.answer(view_of_history(service.lookout, node));
+    call.answer(view_of_history(service.poller, node));
 }
 
 void get_latency(Service& service, const Call& call) {
   if (const control::Leadership now = service.leadership(); !now.leading) return service.send_to_leader(call, now);
-  if (call.text("node").empty()) return call.answer(view_of_latencies(service.show, service.lookout, std::nullopt));
+  if (call.text("node").empty()) return call.answer(view_of_latencies(service.show, service.poller, std::nullopt));
   if (const auto node = node_named(service, call, call.text("node")))
-    call.answer(view_of_latencies(service.show, service.lookout, node));
+    call.answer(view_of_latencies(service.show, service.poller, node));
 }
 
 void get_device(Service& service, const Call& call) {
   const std::optional<NodeId> node = node_named(service, call, call.text("name"));
   if (!node) return;
   if (const control::Leadership now = service.leadership(); !now.leading) return service.send_to_leader(call, now);
-  const alarms::Survey& survey = service.lookout.survey();
+  const alarms::Survey& survey = service.poller.survey();
   const auto device = std::ranges::find(survey.devices, *node, &control::ListedDevice::node);
   if (device == survey.devices.end()) return call.refuse(404, call.text("name") + " is not a device");
 
   Json gaps = Json::array();
-  for (const auto& [incident, channels] : service.lookout.gaps_at(*node)) {
+  for (const auto& [incident, channels] : service.poller.gaps_at(*node)) {
     const media::Gap& gap = std::get<media::Gap>(incident.what);
     const bool own = gap.stream < service.show.streams.size();
     const auto live =
@@ -145,8 +143,8 @@ void get_meters(Service& service, const Call& call) {
         Json inputs = Json::array();
         for (const control::Notice& notice : notices) {
           if (std::min(notice.age.red, notice.age.blue) > alarms::Hearsay::kQuiet) continue;
-          for (const media::Reading& reading : notice.bulletin.readings) readings.push_back(view_of(reading));
-          inputs = view_of_inputs(service.listed, notice.bulletin.inputs);
+          for (const media::Reading& reading : notice.report.readings) readings.push_back(view_of(reading));
+          inputs = view_of_inputs(service.listed, notice.report.inputs);
         }
         call.answer({{"readings", std::move(readings)}, {"inputs", std::move(inputs)}});
       });

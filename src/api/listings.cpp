@@ -23,8 +23,9 @@ bool fits(const std::string& pattern, const std::string& name) {
 }
 
 void get_controller(Service& service, const Call& call) {
-  service.hatch.ask([](ControllerApi& desk) { return desk.leadership(); },
-                    [&service, call](const control::Leadership& now) { call.answer(service.describe(now)); });
+  service.controller_queue.ask(
+      [](ControllerApi& desk) { return desk.leadership(); },
+      [&service, call](const control::Leadership& now) { call.answer(service.describe(now)); });
 }
 
 void get_boxes(Service& service, const Call& call) {
@@ -60,7 +61,7 @@ void get_show(Service& service, const Call& call) {
   const auto answer = [&service, call](std::pair<control::ShowVersion, ControllerApi::Backing> known) {
     if (known.second == ControllerApi::Backing::unheard) return Service::refuse_old_show(call);
     Json view = view_of(service.listed);
-    view["time_of_day_offset_s"] = service.lookout.time_zone().offset() / 1s;
+    view["time_of_day_offset_s"] = service.poller.time_zone().offset() / 1s;
     view["version"] = known.first;
     view["confirmed"] = known.second == ControllerApi::Backing::confirmed;
     call.answer(view);

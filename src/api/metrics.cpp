@@ -1,4 +1,4 @@
-// /metrics, for Prometheus: what the lookout last saw. docs/manual/monitoring.md lists them.
+// /metrics, for Prometheus: what the status poller last saw. docs/manual/monitoring.md lists them.
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
@@ -62,10 +62,10 @@ void add_nodes(Sheet& sheet, const show::Show& show, const alarms::Hearsay& hear
   for (NodeId id = 0; id < show.nodes.size(); ++id) {
     if (!show::keeps_time(show.nodes[id].role) || show.nodes[id].removed || show.is_foreign_switch(id)) continue;
     const Labels node{{"node", show.nodes[id].name}};
-    const control::StatusReport* bulletin = hearsay.from(id);
-    sheet.gauge("node_up", "1 while the controller hears the node.", node, bulletin != nullptr);
-    if (bulletin == nullptr) continue;
-    const timing::ClockStatus& clock = bulletin->clock;
+    const control::StatusReport* report = hearsay.from(id);
+    sheet.gauge("node_up", "1 while the controller hears the node.", node, report != nullptr);
+    if (report == nullptr) continue;
+    const timing::ClockStatus& clock = report->clock;
     sheet.gauge("clock_locked", "1 while the node says locked.", node, clock.state == timing::LockState::locked);
     if (clock.bound == Duration::max()) continue;
     sheet.gauge("clock_bound_seconds", "The most by which the node says that it may be wrong.", node,
@@ -99,16 +99,16 @@ void add_route(Sheet& sheet, const Labels& route, const media::RouteStats& stats
   }
 }
 
-std::string scrape(const show::Show& show, const StatusPoller& lookout, bool leading) {
-  const alarms::Survey& survey = lookout.survey();
+std::string scrape(const show::Show& show, const StatusPoller& poller, bool leading) {
+  const alarms::Survey& survey = poller.survey();
   Sheet sheet;
   sheet.gauge("controller_leading", "1 on the controller that leads. Only it has the other metrics.", {}, leading);
   sheet.gauge("survey_age_seconds", "How old the other metrics are.", {},
-              seconds(StatusPoller::now() - lookout.monitor().assessment().at));
+              seconds(StatusPoller::now() - poller.monitor().assessment().at));
   if (!leading) return sheet.text();
 
   const alarms::Hearsay hearsay(survey, show.nodes.size());
-  add_verdict(sheet, lookout.monitor().assessment());
+  add_verdict(sheet, poller.monitor().assessment());
   add_nodes(sheet, show, hearsay);
   add_links(sheet, show, hearsay);
   for (const control::ListedDevice& device : survey.devices) {
@@ -128,7 +128,7 @@ void serve_metrics(Service& service) {
   service.router.add({"GET", "/metrics", Role::viewer, [&service](const Call& call, std::string_view) {
                         call.responder->respond({200,
                                                  {{"content-type", "text/plain; version=0.0.4; charset=utf-8"}},
-                                                 scrape(service.show, service.lookout, service.leadership().leading)});
+                                                 scrape(service.show, service.poller, service.leadership().leading)});
                       }});
 }
 

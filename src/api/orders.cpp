@@ -41,7 +41,7 @@ Json obeyed_orders(const control::ControllerApi& desk) {
 
 /// The node remembers the order too, so a store that cannot save delays the answer only for a while.
 void answer_when_saved(Service& service, const Delivery& delivery, int looks_left) {
-  service.hatch.ask(
+  service.controller_queue.ask(
       [](control::ControllerApi& desk) { return !desk.leadership().leading || desk.has_saved_memo(kMemo); },
       [=, &service](bool saved) {
         if (saved || looks_left == 0) return answer(delivery.call, delivery.request, true);
@@ -51,7 +51,7 @@ void answer_when_saved(Service& service, const Delivery& delivery, int looks_lef
 
 void finish(Service& service, const Delivery& delivery, bool obeyed) {
   if (!obeyed) return answer(delivery.call, delivery.request, false);
-  service.hatch.ask(
+  service.controller_queue.ask(
       [request = delivery.request](control::ControllerApi& desk) {
         Json kept = obeyed_orders(desk);
         if (kept.size() >= kMostKept) kept.erase(0);
@@ -123,7 +123,7 @@ void give(Service& service, const Delivery& delivery) {
 /// After a blackout there may be hundreds. The rig's switches keep time too, and no alarm lists them.
 void set_slewing_clocks(Service& service, const Call& call, OrderRequest request) {
   std::vector<NodeId> nodes;
-  for (const alarms::Alarm& alarm : service.lookout.monitor().assessment().alarms) {
+  for (const alarms::Alarm& alarm : service.poller.monitor().assessment().alarms) {
     if (alarm.cause == alarms::Cause::wrong_time) nodes.insert(nodes.end(), alarm.nodes.begin(), alarm.nodes.end());
   }
   if (nodes.empty()) return call.refuse(409, "no clock is known to be slewing; name the node that is to be set");
@@ -138,7 +138,7 @@ void post_order(Service& service, const Call& call, OrderRequest request) {
   if (request.node.empty() && request.button == platform::Button::set_clock)
     return set_slewing_clocks(service, call, std::move(request));
   if (request.node.empty()) {
-    const std::optional<NodeId> leader = service.lookout.monitor().assessment().grandmaster;
+    const std::optional<NodeId> leader = service.poller.monitor().assessment().grandmaster;
     if (!leader) return call.refuse(409, "no grandmaster is known to lead; name the node that is to take the order");
     request.node = service.show.nodes[*leader].name;
   }

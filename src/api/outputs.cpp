@@ -116,10 +116,10 @@ Json view_of(const show::Node& node, const control::Notice* notice) {
   };
   return {{"name", node.name},
           {"box", node.box.empty() ? node.name : node.box},
-          {"build", notice ? text(notice->bulletin.build) : Json()},
+          {"build", notice ? text(notice->report.build) : Json()},
           {"red", address(Leg::red)},
           {"blue", address(Leg::blue)},
-          {"card", notice ? text(notice->bulletin.card) : Json()},
+          {"card", notice ? text(notice->report.card) : Json()},
           {"heard_ms_ago", notice ? Json(std::min(notice->age.red, notice->age.blue) / 1ms) : Json()}};
 }
 
@@ -153,7 +153,7 @@ void serve_outputs(Service& service) {
   service.health_additions.emplace_back([&service](Json& health) {
     const auto is_muted = [](const control::ListedOutput& it) { return it.settings[Setting::mute] != 0; };
     std::int64_t muted = 0;
-    for (const control::ListedDevice& device : service.lookout.survey().devices)
+    for (const control::ListedDevice& device : service.poller.survey().devices)
       muted += std::ranges::count_if(device.outputs, is_muted);
     health["muted_outputs"] = muted;
   });

@@ -99,7 +99,7 @@ Json view_of_topology(const show::Show& show) {
   return {{"skew_window_ms", milliseconds(show.skew_window)}, {"nodes", std::move(nodes)}, {"links", std::move(links)}};
 }
 
-Json view_of(const show::Show& show, const StatusPoller& lookout, const alarms::Alarm& alarm) {
+Json view_of(const show::Show& show, const StatusPoller& poller, const alarms::Alarm& alarm) {
   return {{"key", alarm.key},
           {"cause", name(alarm.cause)},
           {"severity", name(alarm.severity)},
@@ -111,16 +111,16 @@ Json view_of(const show::Show& show, const StatusPoller& lookout, const alarms::
           {"nodes", names_of(show.nodes, alarm.nodes)},
           {"receivers", names_of(show.nodes, alarm.receivers)},
           {"routes", alarm.routes},
-          {"raised", json_of(lookout.show_time_at(alarm.raised))},
-          {"lasted_s", (alarm.gone.value_or(lookout.monitor().assessment().at) - alarm.raised) / 1s},
+          {"raised", json_of(poller.show_time_at(alarm.raised))},
+          {"lasted_s", (alarm.gone.value_or(poller.monitor().assessment().at) - alarm.raised) / 1s},
           {"clearing", alarm.gone.has_value()}};
 }
 
-Json view_of_health(const show::Show& show, const StatusPoller& lookout) {
-  const alarms::Assessment& now = lookout.monitor().assessment();
+Json view_of_health(const show::Show& show, const StatusPoller& poller) {
+  const alarms::Assessment& now = poller.monitor().assessment();
   Json standing = Json::array();
-  for (const alarms::Alarm& alarm : now.alarms) standing.push_back(view_of(show, lookout, alarm));
-  return {{"time", json_of(lookout.survey().time)},
+  for (const alarms::Alarm& alarm : now.alarms) standing.push_back(view_of(show, poller, alarm));
+  return {{"time", json_of(poller.survey().time)},
           {"age_ms", (StatusPoller::now() - now.at) / 1ms},
           {"verdict", name(now.verdict)},
           {"unheard", now.unheard},
@@ -132,18 +132,18 @@ Json view_of_health(const show::Show& show, const StatusPoller& lookout) {
           {"grandmaster", grandmaster_of(show, now)},
           {"notes", now.notes},
           {"alarms", std::move(standing)},
-          {"patch_digest", fmt::format("{:016x}", lookout.patch_digest())}};
+          {"patch_digest", fmt::format("{:016x}", poller.patch_digest())}};
 }
 
-Json view_of_telemetry(const show::Show& show, const StatusPoller& lookout) {
-  const alarms::Hearsay hearsay(lookout.survey(), show.nodes.size());
+Json view_of_telemetry(const show::Show& show, const StatusPoller& poller) {
+  const alarms::Hearsay hearsay(poller.survey(), show.nodes.size());
   Json clocks = Json::object();
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
     if (const auto* said = hearsay.from(node);
-        said && !show.nodes[node].removed && node != lookout.vanished_grandmaster())
+        said && !show.nodes[node].removed && node != poller.vanished_grandmaster())
       clocks[show.nodes[node].name] = assembly::clock_json(show, node, said->clock);
   }
-  for (const NodeId node : lookout.monitor().assessment().cannot_lock) {
+  for (const NodeId node : poller.monitor().assessment().cannot_lock) {
     if (node < show.nodes.size() && clocks.contains(show.nodes[node].name))
       clocks[show.nodes[node].name]["cannot_lock"] = true;
   }
@@ -154,26 +154,26 @@ Json view_of_telemetry(const show::Show& show, const StatusPoller& lookout) {
         {load_on(hearsay, show, link, show::Direction::down), load_on(hearsay, show, link, show::Direction::up)}));
   }
   Json cleared = Json::array();
-  for (const auto& [when, alarm] : lookout.cleared()) cleared.push_back(view_of(show, lookout, alarm));
+  for (const auto& [when, alarm] : poller.cleared()) cleared.push_back(view_of(show, poller, alarm));
   Json elections = Json::array();
-  for (const auto& [when, succession] : lookout.successions()) {
-    elections.push_back({{"time", json_of(lookout.show_time_at(when))},
+  for (const auto& [when, succession] : poller.successions()) {
+    elections.push_back({{"time", json_of(poller.show_time_at(when))},
                          {"from", name_of(show, succession.from)},
                          {"to", name_of(show, succession.to)}});
   }
-  return {{"grandmaster", grandmaster_of(show, lookout.monitor().assessment())},
+  return {{"grandmaster", grandmaster_of(show, poller.monitor().assessment())},
           {"clocks", std::move(clocks)},
           {"loads", std::move(loads)},
-          {"ailing", ailing_routes(show, lookout.monitor())},
-          {"muted", muted_outputs(lookout.survey())},
+          {"ailing", ailing_routes(show, poller.monitor())},
+          {"muted", muted_outputs(poller.survey())},
           {"cleared", std::move(cleared)},
           {"elections", std::move(elections)}};
 }
 
-Json view_of_history(const StatusPoller& lookout, std::optional<NodeId> node) {
+Json view_of_history(const StatusPoller& poller, std::optional<NodeId> node) {
   const Duration now = StatusPoller::now();
   Json points = Json::array();
-  for (const auto& [when, point] : lookout.history().of(node)) {
+  for (const auto& [when, point] : poller.history().of(node)) {
     points.push_back(Json::array({rounded(seconds(when - now), 10), rounded(point.bound_ns, 1),
                                   rounded(point.skew_ms, 1000), rounded(point.margin_ms, 1000),
                                   rounded(point.loss_percent.red, 100), rounded(point.loss_percent.blue, 100)}));

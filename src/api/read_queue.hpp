@@ -16,8 +16,8 @@ class ReadQueue final : public http::Site {
   /// For each caller. One more is refused with 429.
   static constexpr std::size_t kMostWaiting = 128;
 
-  ReadQueue(Router& router, http::Server& server, ControllerQueue& hatch)
-      : router_(router), server_(server), controller_queue_(hatch) {}
+  ReadQueue(Router& router, http::Server& server, ControllerQueue& controller_queue)
+      : router_(router), server_(server), controller_queue_(controller_queue) {}
 
   std::optional<http::Response> screen(const http::Request& head) override { return router_.screen(head); }
   std::size_t longest_body(const http::Request& head) override { return router_.longest_body(head); }

@@ -76,7 +76,7 @@ void drop_waiting_patches(Service& service) {
     }
     return dropped;
   };
-  service.hatch.ask(drop, [](const std::vector<control::Request>& dropped) {
+  service.controller_queue.ask(drop, [](const std::vector<control::Request>& dropped) {
     for (const control::Request& it : dropped)
       spdlog::warn("an earlier build left request {} half done ({}); its patch is dropped, so send the file again",
                    it.id, describe(it));
@@ -87,7 +87,7 @@ void drop_waiting_patches(Service& service) {
 
 void serve_backups(Service& service) {
   drop_waiting_patches(service);
-  service.hatch.subscribe([&service](const control::Event& event) {
+  service.controller_queue.subscribe([&service](const control::Event& event) {
     if (std::holds_alternative<control::Leadership>(event)) drop_waiting_patches(service);
   });
   service.router.add({"GET", "/api/v1/backup", Role::viewer, [&service](const Call& call, std::string_view) {

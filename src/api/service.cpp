@@ -48,7 +48,7 @@ void serve_index(Service& service) {
 void serve_lead(Service& service) {
   const auto lead = [&service](const Call& call, std::string_view body) {
     Object(parse_body(body), "the body").finish();
-    service.hatch.ask(
+    service.controller_queue.ask(
         [](control::ControllerApi& desk) {
           const bool has_taken_over = desk.lead();
           return std::pair(has_taken_over, desk.leadership());
@@ -70,9 +70,9 @@ Service::Service(const show::Show& file, NodeId node, std::unique_ptr<http::Serv
     : show(file),
       listed(file),
       server(std::move(listener)),
-      hatch(*server, [this](const control::StoredShow& stored) { follow(stored); }),
+      controller_queue(*server, [this](const control::StoredShow& stored) { follow(stored); }),
       router(std::move(access)),
-      lookout(show, node, *server, hatch),
+      poller(show, node, *server, controller_queue),
       home_(node),
       name_(file.nodes[node].name),
       notice_(std::move(notice)) {
@@ -114,7 +114,7 @@ void Service::follow(const control::StoredShow& stored) {
   keep_length(show.links, next->links);
   keep_length(show.streams, next->streams);
   show = std::move(*next);
-  lookout.follow_show(home_);
+  poller.follow_show(home_);
   for (const auto& listener : show_listeners_) listener();
 }
 
@@ -137,7 +137,7 @@ void Service::send_to_leader(const Call& call, const control::Leadership& leader
 }
 
 control::Leadership Service::leadership() const {
-  control::Leadership leadership = lookout.survey().leadership;
+  control::Leadership leadership = poller.survey().leadership;
   leadership.leading = leadership.leading && notice_().may_lead;
   return leadership;
 }

@@ -35,7 +35,7 @@ class Service {
   /// On the controller's thread, before each turn. A leader whose lease has run out answers nothing until it has
   /// renewed the lease or stepped down.
   void attend(control::ControllerApi& desk) {
-    hatch.attend(desk, [&] { return !notice_().may_lead && desk.leadership().leading; });
+    controller_queue.attend(desk, [&] { return !notice_().may_lead && desk.leadership().leading; });
   }
 
   /// As at the last survey, unless the lease has run out since.
@@ -45,9 +45,9 @@ class Service {
   template <class Question, class Use>
   void ask_leader(const Call& call, Question question, Use use, Urgency urgency = Urgency::usual,
                   ControllerQueue::MuteAhead ahead = {}) {
-    if (!hatch.has_room_for(urgency)) return call.refuse(503, "too many requests are waiting; try again");
+    if (!controller_queue.has_room_for(urgency)) return call.refuse(503, "too many requests are waiting; try again");
     using Answer = tl::expected<std::invoke_result_t<Question, control::ControllerApi&>, control::Leadership>;
-    hatch.ask(
+    controller_queue.ask(
         [question = std::move(question)](control::ControllerApi& desk) {
           const control::Leadership leadership = desk.leadership();
           return leadership.leading ? Answer(question(desk)) : Answer(tl::unexpect, leadership);
@@ -150,9 +150,9 @@ class Service {
   show::Show listed;  ///< the same without what has been removed, and so with other positions
   control::ShowVersion version = 0;
   const std::unique_ptr<http::Server> server;
-  ControllerQueue hatch;
+  ControllerQueue controller_queue;
   Router router;
-  StatusPoller lookout;
+  StatusPoller poller;
   std::deque<std::uint64_t> logged_orders;  ///< the marks of the last orders in the show log
   std::map<Uid, wire::Sdp> given_sdps;      ///< the last of each of the show's streams
   std::uint32_t plant_id = 0;     ///< of the keys. It is set before any other answer comes from the controller
@@ -161,7 +161,7 @@ class Service {
  private:
   void follow(const control::StoredShow& stored);
 
-  ReadQueue reads_{router, *server, hatch};
+  ReadQueue reads_{router, *server, controller_queue};
   BackgroundQueue background_{*server};
   NodeId home_;
   std::vector<std::function<void()>> show_listeners_;

@@ -95,7 +95,7 @@ class ShelfKeeper {
   explicit ShelfKeeper(Service& service) : service_(service) {}
 
   void load() {
-    service_.hatch.ask(Shelf::kept_by, [this](Shelf shelf) { shelf_ = std::move(shelf); });
+    service_.controller_queue.ask(Shelf::kept_by, [this](Shelf shelf) { shelf_ = std::move(shelf); });
   }
 
   void change(const Call& call, const ShelfRequest& request) {
@@ -123,7 +123,7 @@ class ShelfKeeper {
   }
 
  private:
-  const std::vector<alarms::Alarm>& standing() const { return service_.lookout.monitor().assessment().alarms; }
+  const std::vector<alarms::Alarm>& standing() const { return service_.poller.monitor().assessment().alarms; }
 
   std::map<std::string, Shelving> chosen_by(const ShelfRequest& request) const {
     std::map<std::string, Shelving> chosen;
@@ -162,7 +162,7 @@ void serve_shelf(Service& service) {
         {shelves ? "PUT" : "DELETE", "/api/v1/shelf/{key}", Role::operator_,
          [=](const Call& call, std::string_view body) { keeper->change(call, read_shelving(call, body, shelves)); }});
   }
-  service.hatch.subscribe([keeper](const control::Event& event) {
+  service.controller_queue.subscribe([keeper](const control::Event& event) {
     if (std::holds_alternative<control::Leadership>(event)) keeper->load();
   });
   service.health_additions.emplace_back([keeper](Json& health) { keeper->mark(health); });

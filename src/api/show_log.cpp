@@ -65,7 +65,7 @@ Json entry_of(const Service& service, const alarms::Change& change) {
 void end_unseen_alarms(Service& service, const std::shared_ptr<const ShowLog>& log, Duration in_view_for) {
   constexpr Duration kBetweenLooks = 500ms;
   constexpr Duration kAllAreRaised = 3s;
-  const alarms::Assessment& now = service.lookout.monitor().assessment();
+  const alarms::Assessment& now = service.poller.monitor().assessment();
   const bool is_in_view = now.verdict != alarms::Verdict::unknown && std::ranges::none_of(now.alarms, alarms::is_break);
   service.server->after(kBetweenLooks, [&service, log, next = is_in_view ? in_view_for + kBetweenLooks : 0s] {
     end_unseen_alarms(service, log, next);
@@ -173,27 +173,27 @@ void serve_show_log(Service& service, ShowLog opened) {
   const auto log = std::make_shared<ShowLog>(std::move(opened));
   // A device's incident brings its own time, which is earlier if it had to wait for a controller.
   service.add_to_show_log = [&service, log](const Json& details) {
-    Json entry{{"time", json_of(service.lookout.show_time_at(StatusPoller::now()))}};
+    Json entry{{"time", json_of(service.poller.show_time_at(StatusPoller::now()))}};
     entry.update(details);
     const std::optional<ShowTime> time =
         entry["time"].is_string() ? parse_time(entry["time"].get<std::string>()) : std::nullopt;
-    entry["local_time"] = time ? Json(service.lookout.time_zone().format(*time)) : Json();
+    entry["local_time"] = time ? Json(service.poller.time_zone().format(*time)) : Json();
     log->add(entry);
   };
   const auto write = [&service](const auto& news) {
     if (const Json details = entry_of(service, news); !details.is_null()) service.add_to_show_log(details);
   };
   const auto unfinished = std::make_shared<alarms::UnfinishedGaps>();
-  service.hatch.subscribe([&service, unfinished, write](const control::Event& event) {
+  service.controller_queue.subscribe([&service, unfinished, write](const control::Event& event) {
     if (const auto* news = std::get_if<control::DeviceIncident>(&event))
       log_unknown_ends(service, unfinished->hear(*news, StatusPoller::now()));
     write(event);
   });
-  service.lookout.on_survey = [&service, unfinished](const alarms::Survey& survey) {
+  service.poller.on_survey = [&service, unfinished](const alarms::Survey& survey) {
     log_unknown_ends(service, unfinished->observe(survey, service.show.nodes.size(), StatusPoller::now()));
   };
-  service.lookout.subscribe(write);
-  service.lookout.subscribe([&service, log, has_begun = false](const alarms::Change&) mutable {
+  service.poller.subscribe(write);
+  service.poller.subscribe([&service, log, has_begun = false](const alarms::Change&) mutable {
     if (!std::exchange(has_begun, true)) end_unseen_alarms(service, log, 0s);
   });
   service.router.add({"GET", "/api/v1/show-log", Role::viewer, [log](const Call& call, std::string_view) {

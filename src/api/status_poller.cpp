@@ -53,14 +53,14 @@ std::uint64_t digest_of(const std::vector<control::ListedDevice>& devices) {
 
 }  // namespace
 
-StatusPoller::StatusPoller(const show::Show& show, NodeId home, http::Server& server, ControllerQueue& hatch)
+StatusPoller::StatusPoller(const show::Show& show, NodeId home, http::Server& server, ControllerQueue& controller_queue)
     : show_(show),
       server_(server),
-      controller_queue_(hatch),
+      controller_queue_(controller_queue),
       monitor_(show, home),
       history_(show),
       gaps_(show.nodes.size()) {
-  hatch.subscribe([this](const control::Event& event) {
+  controller_queue.subscribe([this](const control::Event& event) {
     // The next survey may be 200 ms away, and a console is to show a patch sooner than that.
     if (std::holds_alternative<control::TableChanged>(event) || std::holds_alternative<control::Reply>(event))
       ++changes_;

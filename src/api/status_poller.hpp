@@ -18,7 +18,7 @@ class StatusPoller {
     std::optional<int> channels;  ///< of its route then, if that was listed
   };
 
-  StatusPoller(const show::Show& show, NodeId home, http::Server& server, ControllerQueue& hatch);
+  StatusPoller(const show::Show& show, NodeId home, http::Server& server, ControllerQueue& controller_queue);
 
   /// Before the server starts.
   void subscribe(std::function<void(const alarms::Change&)> listener) { listeners_.push_back(std::move(listener)); }

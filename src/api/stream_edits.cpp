@@ -32,7 +32,7 @@ std::optional<media::ForeignFeed> read_feed(Object& object) {
 Result<> check_destination(Service& service, const show::NewStream& stream) {
   const std::optional<NodeId> device = show::find_node(service.show, stream.from);
   if (!stream.feed || !device) return {};
-  const alarms::Survey& survey = service.lookout.survey();
+  const alarms::Survey& survey = service.poller.survey();
   std::vector<PerLeg<wire::Ipv4>> heard(service.show.nodes.size());
   for (const control::Notice& notice : survey.notices) {
     for (const Leg leg : kLegs) {

@@ -65,7 +65,7 @@ Json view_of(const media::ForeignFeed& feed, const media::FeedStatus* status) {
 void get_streams(Service& service, const Call& call) {
   service.ask_leader(call, discoveries_of, [&service, call](const Discoveries& found) {
     const show::Show& show = service.listed;
-    const alarms::Hearsay hearsay(service.lookout.survey(), service.show.nodes.size());
+    const alarms::Hearsay hearsay(service.poller.survey(), service.show.nodes.size());
     Json streams = Json::array();
     for (const show::Stream& own : show.streams) {
       streams.push_back(view_of(media::describe(own.name, own.media, {}), show.nodes[own.sender].name, {}));
@@ -143,8 +143,8 @@ std::string sdp_of(Service& service, const std::vector<control::ListedDevice>& d
 }
 
 void serve_streams(Service& service) {
-  service.hatch.ask([](ControllerApi& desk) { return desk.keys().plant_id; },
-                    [&service](std::uint32_t id) { service.plant_id = id; });
+  service.controller_queue.ask([](ControllerApi& desk) { return desk.keys().plant_id; },
+                               [&service](std::uint32_t id) { service.plant_id = id; });
   const auto add = [&](const char* path, void (*get)(Service&, const Call&)) {
     service.router.add({"GET", path, Role::viewer, [&service, get](const Call& call, auto) { get(service, call); }});
   };

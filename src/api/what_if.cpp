@@ -53,13 +53,13 @@ Json view_of(const show::Show& show, const alarms::Forecast& forecast) {
 /// The last survey lacks what has been armed since, so the cues are taken from `latest`.
 void answer(Service& service, const Call& call, const std::vector<std::string>& words,
             const std::vector<control::ListedDevice>& latest) {
-  alarms::Survey survey = service.lookout.survey();
+  alarms::Survey survey = service.poller.survey();
   for (const control::ListedDevice& device : latest) {
     if (device.cues.empty()) continue;
     const auto known = std::ranges::find(survey.devices, device.node, &control::ListedDevice::node);
     if (known != survey.devices.end()) known->cues.insert(known->cues.end(), device.cues.begin(), device.cues.end());
   }
-  const alarms::Monitor& monitor = service.lookout.monitor();
+  const alarms::Monitor& monitor = service.poller.monitor();
   Result<alarms::Forecast> forecast = alarms::what_if(words, service.show, monitor, survey);
   if (!forecast) return call.refuse(400, forecast.error().message);
   if (monitor.assessment().verdict == alarms::Verdict::unknown && monitor.assessment().unheard.empty())

@@ -31,7 +31,7 @@ struct Boot {
 
 control::ShowClientSettings client_settings(const Boot& boot);
 
-/// On any network. The platform and the network outlive it. A controller leaves its front door in `desk`.
+/// On any network. The platform and the network outlive it. A controller leaves its API in `desk`.
 std::unique_ptr<platform::Host> assemble_host(const Boot& boot, const platform::Platform& platform,
                                               platform::Network& network, Guests guests,
                                               control::ControllerApi** desk = nullptr);

@@ -1,4 +1,4 @@
-// What a controller has besides its cables in the real-time worlds: a store, and a front door for the crew.
+// What a controller has besides its cables in the real-time worlds: a store, and an API for the crew.
 #pragma once
 
 #include <atomic>

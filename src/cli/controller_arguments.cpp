@@ -39,7 +39,7 @@ class StoreAndServer final : public assembly::ControllerServices {
         store_(std::move(store)),
         service_(show, node, std::move(server), std::move(access), std::move(log),
                  [this] { return store_->notice(); }) {
-    service_.hatch.subscribe([this](const control::Event& event) {
+    service_.controller_queue.subscribe([this](const control::Event& event) {
       if (const auto* leadership = std::get_if<control::Leadership>(&event)) complain(*leadership);
     });
     service_.on_new_show([this] { store_->set_alias(alias_of(show::uid_from(service_.show.name, 0))); });
@@ -64,11 +64,11 @@ class StoreAndServer final : public assembly::ControllerServices {
   platform::Disk& store() override { return *store_; }
 
   void attend(control::ControllerApi& desk) override { service_.attend(desk); }
-  void send_mutes_ahead(control::ControllerApi& desk) override { service_.hatch.send_mutes_ahead(desk); }
+  void send_mutes_ahead(control::ControllerApi& desk) override { service_.controller_queue.send_mutes_ahead(desk); }
 
   void wake_with(const std::function<void()>& wake) override {
     store_->wake_with(wake);
-    service_.hatch.wake_with(wake);
+    service_.controller_queue.wake_with(wake);
   }
 
  private:

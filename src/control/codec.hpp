@@ -14,7 +14,7 @@ concept Generated = requires(const T& message) {
   message.ByteSizeLong();
 };
 
-/// Appends to `out`. If `out` has room, a device's status or bulletin is encoded without allocating.
+/// Appends to `out`. If `out` has room, a device's Status or StatusReport is encoded without allocating.
 template <class T>
 void encode(const T& value, Blob& out);
 

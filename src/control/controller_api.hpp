@@ -1,4 +1,4 @@
-// The controller's front door: what the API, and a scenario's crew, can ask and hear.
+// The controller's interface: what the HTTP API, and a scenario's crew, can ask and hear.
 #pragma once
 
 #include <cstdint>
@@ -295,13 +295,13 @@ class ControllerApi {
   /// Up to `most` of the entries whose order is above `after`, oldest first.
   virtual std::vector<LogEntry> log(std::uint64_t after, std::size_t most) const = 0;
 
-  /// The latest bulletin of every node that has sent one, or of only one.
+  /// The latest status report of every node that has sent one, or of only one.
   virtual std::vector<Notice> notices(std::optional<NodeId> only) const = 0;
 
-  /// The other controllers that it has heard. Their bulletins say only that they are running.
+  /// The other controllers that it has heard. Their reports say only that they are running.
   virtual std::vector<Notice> colleagues() const = 0;
 
-  /// Has a device put its meters' readings in its bulletins for the next few seconds.
+  /// Has a device put its meters' readings in its status reports for the next few seconds.
   virtual void glance(NodeId device) = 0;
 
   /// True if `node` has obeyed the order with that id. Otherwise sends it, to be asked again shortly.

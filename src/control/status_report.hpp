@@ -73,10 +73,10 @@ struct StatusReport {
 /// From a controller to a device: somebody is looking at its meters.
 struct Glance {};
 
-/// From a controller to a clock: an operator presses a button of its panel from afar. It names a recent bulletin, so a
+/// From a controller to a clock: an operator presses a button of its panel from afar. It names a recent report, so a
 /// recording of it cannot be played again later.
 struct Order {
-  /// In place of a button: the node is only to echo the id, which shows that its bulletins are no recording.
+  /// In place of a button: the node is only to echo the id, which shows that its reports are no recording.
   static constexpr std::uint8_t kChallenge = 0xff;
 
   std::uint64_t id = 0;
@@ -86,11 +86,11 @@ struct Order {
   std::uint64_t sequence = 0;
 };
 
-/// A node's latest bulletin, as a controller has it.
+/// A node's latest status report, as a controller has it.
 struct Notice {
   NodeId node = 0;
   PerLeg<Duration> age{Duration::max(), Duration::max()};  ///< since one last came on each leg
-  StatusReport bulletin;
+  StatusReport report;
   PerLeg<wire::Ipv4> addresses{};  ///< where it was last heard from
 };
 

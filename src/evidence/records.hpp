@@ -237,7 +237,7 @@ struct LatencyChanged {
   bool by_sender = false;  ///< a sender's packets overruled the device's own settings
 };
 
-// ---- Seen at a controller's door
+// ---- Seen at a controller's API
 
 /// The XXH64 of a request's id, or of a scene's name.
 using NameKey = std::uint64_t;

@@ -27,7 +27,7 @@ Bytes Frame::fetch() const {
   Shelf& shelf = *label_->slab().shelf;
   const MutableBytes whole(shelf.fetched.data(), size());
   std::memcpy(whole.data(), label_->bytes(), kOutlineBytes);
-  return shelf.office->redeem(docket(), whole) ? whole : Bytes{};
+  return shelf.office->redeem(ref(), whole) ? whole : Bytes{};
 }
 
 }  // namespace corvane::fabric

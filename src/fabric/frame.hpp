@@ -41,7 +41,7 @@ struct alignas(64) Slab {
 
 /// Goes before a frame's bytes in its slab. One cache line holds it and every header up to UDP's.
 struct FrameLabel {
-  FrameRef docket;  ///< if there is one, only the outline is here
+  FrameRef ref;  ///< if there is one, only the outline is here
   std::uint16_t size;
   wire::Traffic traffic;
   bool is_bulk;
@@ -98,9 +98,9 @@ class Frame {
 
   explicit operator bool() const { return label_ != nullptr; }
 
-  /// With a docket, which only a switch in the rig meets, they last until the next call on any frame of the pool, and
+  /// With a FrameRef, which only the rig's switches meet, they last until the next call on any frame of the pool, and
   /// are empty if they have been lost.
-  Bytes bytes() const { return docket() ? fetch() : outline(); }
+  Bytes bytes() const { return ref() ? fetch() : outline(); }
 
   /// As long as bytes(), but only the first kOutlineBytes are sure to be right.
   Bytes outline() const { return {label_->bytes(), label_->size}; }
@@ -114,7 +114,7 @@ class Frame {
   bool is_plain_udp() const { return label_->plain_udp; }
 
   /// Where its bytes can be had by another process, if anywhere.
-  FrameRef docket() const { return label_->docket; }
+  FrameRef ref() const { return label_->ref; }
 
   /// For a frame that is about to be read, and may have been written on another core.
   void prefetch_headers() const { __builtin_prefetch(label_); }

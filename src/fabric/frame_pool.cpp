@@ -45,13 +45,13 @@ Frame FramePool::copy(Filling& filling, Bytes bytes) {
   return Frame(&label);
 }
 
-Frame FramePool::copy_outline(Bytes outline, FrameRef docket, const FrameRefResolver& office) {
+Frame FramePool::copy_outline(Bytes outline, FrameRef ref, const FrameRefResolver& office) {
   constexpr std::size_t kIpLengthAt = wire::kEthernetHeaderSize + 2;
   CORVANE_ASSERT(outline.size() == kOutlineBytes && !crosses_threads_);
   const std::size_t size = wire::kEthernetHeaderSize + load_be<std::uint16_t>(&outline[kIpLengthAt]);
   FrameLabel& label = place(passing_, std::max(size, kOutlineBytes), kOutlineBytes);
   shelf_->office = &office;
-  label.docket = docket;
+  label.ref = ref;
   label.traffic = wire::classify(outline, marks_);
   label.plain_udp = true;
   std::memcpy(label.bytes(), outline.data(), kOutlineBytes);

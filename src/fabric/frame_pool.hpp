@@ -22,9 +22,9 @@ class FramePool {
   Frame copy(Bytes bytes) { return copy(passing_, bytes); }
 
   /// Of a frame that is_plain_udp(). The rest is fetched from `office` if it is ever wanted.
-  Frame copy_outline(Bytes outline, FrameRef docket, const FrameRefResolver& office);
+  Frame copy_outline(Bytes outline, FrameRef ref, const FrameRefResolver& office);
 
-  /// For a frame that will wait for long: the same, but needing no docket, and holding up no slab of passing frames.
+  /// For a frame that will wait for long: the same, but with no FrameRef, and holding up no slab of passing frames.
   Frame keep(Frame frame);
 
   /// In frames of the greatest length.

@@ -22,7 +22,7 @@ class FrameRefResolver {
   virtual ~FrameRefResolver() = default;
 
   /// Fills in what follows the outline of `frame`. False, with rubbish there, if it has been kept for too long.
-  virtual bool redeem(FrameRef docket, MutableBytes frame) const = 0;
+  virtual bool redeem(FrameRef ref, MutableBytes frame) const = 0;
 };
 
 }  // namespace corvane::fabric

@@ -105,7 +105,7 @@ void Switch::on_own_datagram(PortId port, const wire::Frame& frame) {
 LocalTime Switch::keep_settings() {
   const LocalTime due = store_.run(clock_.now());
   if (const control::SwitchSettings* settings = store_.take_news()) follow(*settings);
-  if (std::exchange(status_reporter_.bulletin().saved_settings, store_.saved()) != store_.saved())
+  if (std::exchange(status_reporter_.report().saved_settings, store_.saved()) != store_.saved())
     status_reporter_.hurry();
   return due;
 }
@@ -130,7 +130,7 @@ void Switch::follow(const control::SwitchSettings& settings) {
 // This switch was cabled from a file. The controllers read its report by the port numbers of their stored show.
 void Switch::send_status() {
   if (shows_neighbours_.empty()) return status_reporter_.send();
-  auto& reports = status_reporter_.bulletin().ports;
+  auto& reports = status_reporter_.report().ports;
   auto own = std::exchange(reports, {});
   reports.resize(shows_neighbours_.size());
   for (std::size_t port = 0; port < own.size(); ++port) {
@@ -218,8 +218,8 @@ void Switch::gauge_ports() {
   };
   for (PortId port = 0; port < gauges_.size(); ++port) {
     const Gauge gauge = std::exchange(gauges_[port], {});
-    status_reporter_.bulletin().ports[port].bits_in = rate(gauge.bytes_in);
-    status_reporter_.bulletin().ports[port].bits_out = rate(gauge.bytes_out);
+    status_reporter_.report().ports[port].bits_in = rate(gauge.bytes_in);
+    status_reporter_.report().ports[port].bits_out = rate(gauge.bytes_out);
   }
 }
 

@@ -26,7 +26,7 @@ struct SwitchConfig {
   timing::SwitchKind ptp = timing::SwitchKind::boundary;
   std::vector<Uid> neighbours;  ///< by PortId
   Leg network = Leg::red;
-  StatusReporterConfig herald;  ///< only a boundary clock knows who answers on its ports, so only that sends bulletins
+  StatusReporterConfig herald;  ///< only a boundary clock knows who answers on its ports, so only that sends reports
   Peers controllers;
   std::vector<PortId> serving_only;       ///< where a guest may ask for the time, and not offer it
   std::vector<fabric::PortGuard> guards;  ///< by PortId. A port without one lets all in

@@ -79,7 +79,7 @@ void Transmitter::admit(Offer&& offer) {
 void Transmitter::enqueue(Offer&& offer, std::size_t size) {
   const TrueTime now = offer.at;
   const Rank rank = class_of(offer.frame);
-  if (is_flooded() && offer.frame.docket()) offer.frame = frames_.keep(std::move(offer.frame));
+  if (is_flooded() && offer.frame.ref()) offer.frame = frames_.keep(std::move(offer.frame));
   queue_.push(std::move(offer), size, rank, now, [this](Offer&& lost) {
     const bool flooded = queue_.has_junk_ahead_of(rank_of(lost.frame));
     line_.record(lost.frame, flooded ? evidence::Harm::flooded_out : evidence::Harm::overflowed, {});

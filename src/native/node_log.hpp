@@ -28,7 +28,7 @@ inline constexpr std::size_t kMostThreads = 3;
 
 class NodeLog final : private evidence::Sink {
  public:
-  /// Each of `sinks` gets every record, on the logbook's own thread.
+  /// Each of `sinks` gets every record, on the log's own thread.
   NodeLog(const show::Show& show, NodeId node, std::size_t threads, std::vector<std::unique_ptr<evidence::Sink>> sinks);
 
   /// Safe in real time. Records that find no room are counted, and a Lost record takes their place.
@@ -36,7 +36,7 @@ class NodeLog final : private evidence::Sink {
 
   std::size_t threads() const { return inputs_.size(); }
 
-  /// A longer latency needs more room, which the logbook's own thread then makes.
+  /// A longer latency needs more room, which the log's own thread then makes.
   void set_latency(Duration latency) { latency_ = latency; }
 
   /// See NodeNetwork::wake_interval().

@@ -49,7 +49,7 @@ bool PeerExitProbe::has_stopped(PerLeg<wire::Ipv4> addresses, PerLeg<std::uint64
   return false;
 }
 
-bool PeerExitProbe::knock(Leg leg, wire::Endpoint door) {
+bool PeerExitProbe::knock(Leg leg, wire::Endpoint target) {
   Descriptor& it = sockets_[leg];
   if (!it) it = Descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   // The interface may have been plugged in again, under another number.
@@ -59,7 +59,7 @@ bool PeerExitProbe::knock(Leg leg, wire::Endpoint door) {
   auto* message = reinterpret_cast<cmsghdr*>(control.data());
   *message = {.cmsg_len = CMSG_LEN(sizeof by), .cmsg_level = IPPROTO_IP, .cmsg_type = IP_PKTINFO};
   std::memcpy(CMSG_DATA(message), &by, sizeof by);
-  sockaddr_in destination = socket_address(door);
+  sockaddr_in destination = socket_address(target);
   const msghdr header{&destination, sizeof destination, nullptr, 0, control.data(), control.size()};
   if (index == 0 || !set_option(it, IPPROTO_IP, IP_RECVERR, 1)) return false;
   // A refusal that has not been read makes the next send fail.
@@ -76,16 +76,16 @@ void PeerExitProbe::read_refusals(Leg leg) {
     sockaddr_in from;
   };
   for (;;) {
-    sockaddr_in door{};
+    sockaddr_in target{};
     alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(Refusal))> control{};
-    msghdr header{&door, sizeof door, nullptr, 0, control.data(), control.size()};
+    msghdr header{&target, sizeof target, nullptr, 0, control.data(), control.size()};
     if (recvmsg(sockets_[leg].number(), &header, MSG_ERRQUEUE) < 0) return;
     Refusal refusal{};
     std::memcpy(&refusal, CMSG_DATA(reinterpret_cast<cmsghdr*>(control.data())), sizeof refusal);
     const auto& [error, from] = refusal;
     if (error.ee_origin == SO_EE_ORIGIN_ICMP && error.ee_type == ICMP_DEST_UNREACH &&
-        error.ee_code == ICMP_PORT_UNREACH && from.sin_addr.s_addr == door.sin_addr.s_addr)
-      refused_[leg].insert({{ntohl(door.sin_addr.s_addr)}, ntohs(door.sin_port)});
+        error.ee_code == ICMP_PORT_UNREACH && from.sin_addr.s_addr == target.sin_addr.s_addr)
+      refused_[leg].insert({{ntohl(target.sin_addr.s_addr)}, ntohs(target.sin_port)});
   }
 }
 

@@ -24,7 +24,7 @@ class PeerExitProbe {
     int refusals = 0;            ///< in a row, each on both legs
   };
 
-  bool knock(Leg leg, wire::Endpoint door);
+  bool knock(Leg leg, wire::Endpoint target);
   void read_refusals(Leg leg);
   std::uint64_t card_at(Leg leg, wire::Ipv4 address) const;
 

@@ -264,7 +264,7 @@ void Device::on_departure(Leg leg, platform::StampTag tag, LocalTime departed) {
 void Device::on_carrier(Leg leg, bool up) {
   at_ease_ = false;
   timekeeper_.on_carrier(port_of(leg), up);
-  if (keeper_) keeper_->logbook().note_carrier(leg, up);
+  if (keeper_) keeper_->incident_log().note_carrier(leg, up);
   if (status_reporter_) status_reporter_->on_carrier(port_of(leg), up);
 }
 
@@ -311,13 +311,13 @@ LocalTime Device::run_herald() {
   if (keeper_->take_glance()) metered_until_ = platform_.clock.now() + kGlanceLasts;
   if (!status_reporter_->has_news(timekeeper_)) return status_reporter_->due();
   if (metered_until_ < platform_.clock.now()) metered_until_.reset();
-  control::StatusReport& bulletin = status_reporter_->bulletin();
-  receiver_.take_readings(bulletin.readings, bulletin.sequence % kReadingsToAPicture == 0);
-  keeper_->hear(bulletin.readings);
-  if (!metered_until_) bulletin.readings.clear();
-  engine_.take_input_readings(bulletin.inputs);
-  bulletin.feeds = feeds_.statuses();
-  bulletin.card = platform_.converters.card();
+  control::StatusReport& report = status_reporter_->report();
+  receiver_.take_readings(report.readings, report.sequence % kReadingsToAPicture == 0);
+  keeper_->hear(report.readings);
+  if (!metered_until_) report.readings.clear();
+  engine_.take_input_readings(report.inputs);
+  report.feeds = feeds_.statuses();
+  report.card = platform_.converters.card();
   status_reporter_->send(metered_until_ ? kMeterInterval : control::kStatusReportInterval);
   return status_reporter_->due();
 }
@@ -350,7 +350,7 @@ LocalTime Device::run_media() {
 
 void Device::take_gaps() {
   engine_.findings().gaps.consume_all([this](const media::Gap& gap) {
-    if (keeper_) keeper_->logbook().note_gap(gap);
+    if (keeper_) keeper_->incident_log().note_gap(gap);
   });
 }
 
@@ -359,7 +359,7 @@ void Device::take_findings() {
   if (engine_.standby()) platform_.media_thread->note_takeovers(engine_.standby()->takeovers());
   if (!keeper_) return;
   MediaEngine::Findings& findings = engine_.findings();
-  auto& log = keeper_->logbook();
+  auto& log = keeper_->incident_log();
   if (engine_.standby()) log.note_lane_takeovers(engine_.standby()->takeovers());
   if (findings.gaps_can_wait != log.is_in_storm) findings.gaps_can_wait = log.is_in_storm;
   const std::uint64_t lost = findings.gaps_lost.get();

@@ -37,9 +37,9 @@ class Grandmaster : public platform::Host {
   LocalTime run() override {
     const LocalTime due = timekeeper_.run();
     if (status_reporter_.has_news(timekeeper_)) {
-      status_reporter_.bulletin().calendar_error.reset();
+      status_reporter_.report().calendar_error.reset();
       if (const auto& show = timekeeper_.timeline(); show && timekeeper_.is_time_of_day())
-        status_reporter_.bulletin().calendar_error = clock_.calendar() - show->show_time(clock_.now());
+        status_reporter_.report().calendar_error = clock_.calendar() - show->show_time(clock_.now());
       status_reporter_.send();
     }
     return std::min(due, status_reporter_.due());

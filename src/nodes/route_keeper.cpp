@@ -23,13 +23,13 @@ LocalTime RouteKeeper::run(const timing::SampleClock& samples, const timing::Clo
   const std::optional<Timeline> clock = samples.show_time();
   if (const Duration by = samples.renumbering() - renumbering_; by != 0ns) agent_.renumber(by);
   renumbering_ = samples.renumbering();
-  if (clock) logbook().note_time(clock->show_time(now));
-  logbook().note_clock(status);
+  if (clock) incident_log().note_time(clock->show_time(now));
+  incident_log().note_clock(status);
   is_muted_for_want_of_lock_ = mutes_when_unlocked && status.state == timing::LockState::unlocked;
-  logbook().note_sound_system(converters_.sound_system());
+  incident_log().note_sound_system(converters_.sound_system());
   if (now >= clocks_due_) {
     clocks_due_ = now + media::DriftWatch::kWindow / 2;
-    logbook().wrong_clocks() = receiver_.wrong_clocks(now);
+    incident_log().wrong_clocks() = receiver_.wrong_clocks(now);
   }
   outlet_.poll_disk(agent_);
   if (receiver_.has_failovers()) agent_.note_failovers(receiver_.take_failovers());
@@ -43,7 +43,7 @@ void RouteKeeper::report_wait(const media::Route& route, media::SampleSpan stamp
   const media::Gap gap = media::gap_before(route, {stamps.from - renumbering, stamps.until - renumbering});
   if (gap.packets == 0) return;
   reporter_.gap(route.selected(), gap);
-  logbook().note_gap(gap);
+  incident_log().note_gap(gap);
 }
 
 }  // namespace corvane::nodes

@@ -38,7 +38,7 @@ class RouteKeeper final : private control::Playout, private control::TableObserv
   bool take_glance() { return agent_.take_glance(); }
   std::optional<control::Order> take_order() { return agent_.take_order(); }
   control::Outlet& outlet() { return outlet_; }
-  control::IncidentLog& logbook() { return agent_.logbook(); }
+  control::IncidentLog& incident_log() { return agent_.incident_log(); }
 
   /// A converter goes on with a tone by itself, and after this keeper nothing could stop it.
   void end_tones() {
@@ -50,8 +50,8 @@ class RouteKeeper final : private control::Playout, private control::TableObserv
 
   bool watches_feeds() const { return feed_watch_.is_watching(); }
   void hear(std::span<const media::Reading> readings) {
-    logbook().line_check().short_of_a_card = converters_.outputs_short_of_a_card();
-    if (feed_watch_.hear(readings, clock_.now(), logbook().line_check())) agent_.hurry();
+    incident_log().line_check().short_of_a_card = converters_.outputs_short_of_a_card();
+    if (feed_watch_.hear(readings, clock_.now(), incident_log().line_check())) agent_.hurry();
   }
 
  private:

@@ -10,10 +10,10 @@ namespace {
 
 constexpr Duration kLookInterval = 100ms;
 
-/// Long enough for its links to have made a round trip, so that its first bulletin blames none of them.
+/// Long enough for its links to have made a round trip, so that its first status report blames none of them.
 constexpr Duration kWarmUp = 400ms;
 
-/// An order that names an older bulletin than this has been held up, and its operator has stopped waiting.
+/// An order that names an older status report than this has been held up, and its operator has stopped waiting.
 constexpr std::uint64_t kOldestOrder = 8;
 
 /// No card's stamps are this noisy.
@@ -28,10 +28,10 @@ StatusReporter::StatusReporter(const StatusReporterConfig& config, PortId ports,
       transport_(config.node, outlet, config.show),
       dark_since_(ports, clock_.now()) {
   Random random(~platform.entropy);
-  transport_.set_life(bulletin().life = random.next() | 1);
-  bulletin().ports.resize(ports);
-  bulletin().build = platform.build;
-  if (keys_.ring().is_secret()) bulletin().echo = 0;
+  transport_.set_life(report().life = random.next() | 1);
+  report().ports.resize(ports);
+  report().build = platform.build;
+  if (keys_.ring().is_secret()) report().echo = 0;
   // A plant powers up all at once, and must not report all at once.
   first_delay_ = kWarmUp + from_seconds(random.uniform() * seconds(control::kStatusReportInterval));
   set_controllers(config.controllers);
@@ -43,23 +43,23 @@ void StatusReporter::set_controllers(std::vector<Uid> controllers) {
 }
 
 void StatusReporter::on_carrier(PortId port, bool up) {
-  bulletin().ports[port].carrier = up;
+  report().ports[port].carrier = up;
   if (!up) dark_since_[port] = clock_.now();
 }
 
 void StatusReporter::obey(const control::Order& order, Timekeeper& timekeeper) {
-  if (order.life != bulletin().life || bulletin().sequence - order.sequence > kOldestOrder) return;
+  if (order.life != report().life || report().sequence - order.sequence > kOldestOrder) return;
   if (order.button == control::Order::kChallenge) {
-    if (std::exchange(bulletin().echo, order.id) != order.id) hurry();
+    if (std::exchange(report().echo, order.id) != order.id) hurry();
     return;
   }
   const bool fresh = order.sequence > obeyed_after_;
-  const bool valid = order.button < platform::kButtonWords.size() && order.port < bulletin().ports.size();
-  if (!fresh || !valid || order.id == bulletin().last_order) return;
+  const bool valid = order.button < platform::kButtonWords.size() && order.port < report().ports.size();
+  if (!fresh || !valid || order.id == report().last_order) return;
   // The controller sends it again, and its operator is told that it is pending.
   if (!timekeeper.can_obey(static_cast<platform::Button>(order.button))) return;
-  bulletin().last_order = order.id;
-  obeyed_after_ = bulletin().sequence;
+  report().last_order = order.id;
+  obeyed_after_ = report().sequence;
   look_at_ = send_at_ = clock_.now();
   timekeeper.obey_once(order.id, {static_cast<platform::Button>(order.button), order.port});
 }
@@ -78,27 +78,27 @@ bool StatusReporter::on_datagram(const wire::Datagram& datagram, Timekeeper* tim
 bool StatusReporter::look(const Timekeeper& timekeeper) {
   const LocalTime now = clock_.now();
   look_at_ = std::min(now + kLookInterval, send_at_);
-  const timing::ClockStatus before = std::exchange(bulletin().clock, timekeeper.status());
-  bool changed = before.state != bulletin().clock.state || before.grandmaster != bulletin().clock.grandmaster;
-  bulletin().reference = timekeeper.reference_status();
-  bulletin().software_stamps = true;
+  const timing::ClockStatus before = std::exchange(report().clock, timekeeper.status());
+  bool changed = before.state != report().clock.state || before.grandmaster != report().clock.grandmaster;
+  report().reference = timekeeper.reference_status();
+  report().software_stamps = true;
   for (PortId port = 0; port < dark_since_.size(); ++port) {
-    bulletin().software_stamps &= clock_.stamp_quality(port).noise >= kSoftwareNoise;
-    control::PortReport& report = bulletin().ports[port];
+    report().software_stamps &= clock_.stamp_quality(port).noise >= kSoftwareNoise;
+    control::PortReport& port_report = report().ports[port];
     // A lost carrier is told no sooner than a silent cut, so that all the witnesses of one fault speak together.
-    if (!report.carrier && now - dark_since_[port] < timing::kLinkTimeout) continue;
-    report.untrusted_growth = timekeeper.untrusted_growth(port);
-    report.fault = timekeeper.fault(port);
-    report.card_has_failed = clock_.stamp_quality(port).card_has_failed;
+    if (!port_report.carrier && now - dark_since_[port] < timing::kLinkTimeout) continue;
+    port_report.untrusted_growth = timekeeper.untrusted_growth(port);
+    port_report.fault = timekeeper.fault(port);
+    port_report.card_has_failed = clock_.stamp_quality(port).card_has_failed;
     const bool answered = timekeeper.is_answered(port);
-    changed |= std::exchange(report.answered, answered) != answered;
+    changed |= std::exchange(port_report.answered, answered) != answered;
   }
   return changed || now >= send_at_;
 }
 
 void StatusReporter::send(Duration interval) {
-  ++bulletin().sequence;
-  control::KeyState& keys = bulletin().keys;
+  ++report().sequence;
+  control::KeyState& keys = report().keys;
   keys = {keys_.ring().oldest().number, keys_.ring().newest().number, keys.saved, keys_.retired_before()};
   if (keys_.is_saved()) keys.saved = keys.newest;
   for (const Uid controller : controllers_) transport_.send(controller, message_);

@@ -1,4 +1,4 @@
-// The part of a switch, a grandmaster or a device that sends the controllers its bulletins, and takes their orders.
+// The part of a switch, a grandmaster or a device that sends the controllers its reports, and takes their orders.
 #pragma once
 
 #include <array>
@@ -27,7 +27,7 @@ class StatusReporter {
   void set_controllers(std::vector<Uid> controllers);
   void on_carrier(PortId port, bool up);
 
-  /// Has `timekeeper` carry out an order, unless it is old or a repeat. The next bulletin confirms it.
+  /// Has `timekeeper` carry out an order, unless it is old or a repeat. The next status report confirms it.
   void obey(const control::Order& order, Timekeeper& timekeeper);
 
   /// For a node to which controllers send nothing but keys, orders and a switch's settings.
@@ -36,16 +36,16 @@ class StatusReporter {
 
   std::optional<control::SwitchSettings> take_settings() { return std::exchange(settings_, std::nullopt); }
 
-  /// Has the next bulletin go at once, unless the node has only just started.
+  /// Has the next status report go at once, unless the node has only just started.
   void hurry() {
-    if (bulletin().sequence > 0) look_at_ = send_at_ = clock_.now();
+    if (report().sequence > 0) look_at_ = send_at_ = clock_.now();
   }
 
-  /// Whether a bulletin should go now. It looks at the ports in the turns that PTP takes anyway, so it needs few more.
+  /// Whether a report should go now. It looks at the ports in the turns that PTP takes anyway, so it needs few more.
   bool has_news(const Timekeeper& timekeeper) { return clock_.now() >= look_at_ && look(timekeeper); }
 
   /// What the next will say. The node fills in what only it knows.
-  control::StatusReport& bulletin() { return std::get<control::StatusReport>(message_); }
+  control::StatusReport& report() { return std::get<control::StatusReport>(message_); }
 
   /// Sends it, and another within `interval`.
   void send(Duration interval = control::kStatusReportInterval);
@@ -63,7 +63,7 @@ class StatusReporter {
   control::Message message_ = control::StatusReport{};
   std::optional<control::SwitchSettings> settings_;
   std::vector<LocalTime> dark_since_;
-  std::uint64_t obeyed_after_ = 0;  ///< the last bulletin that was sent before the last order
+  std::uint64_t obeyed_after_ = 0;  ///< the last report that was sent before the last order
   LocalTime send_at_ = LocalTime::never();
   LocalTime look_at_ = LocalTime::never();
 };

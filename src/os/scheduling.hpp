@@ -16,7 +16,7 @@ enum class Priority : int {
   host = 10,
   network_switch = 20,
   gateway = 30,
-  usher = 40,
+  balancer = 40,
   watcher = 99
 };
 

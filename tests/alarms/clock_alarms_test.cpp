@@ -22,8 +22,8 @@ bool has_wrong_time(std::chrono::seconds slew_left, Duration bound) {
   };
   Survey survey;
   survey.notices = {{id_of("gm"), {0s, 0s}}, {id_of("amp"), {0s, 0s}}};
-  survey.notices.front().bulletin.clock.state = timing::LockState::locked;
-  timing::ClockStatus& clock = survey.notices.back().bulletin.clock;
+  survey.notices.front().report.clock.state = timing::LockState::locked;
+  timing::ClockStatus& clock = survey.notices.back().report.clock;
   clock.reason = timing::Reason::slewing;
   clock.slew_left = slew_left;
   clock.bound = bound;
@@ -46,8 +46,8 @@ TEST(AClockBehindATrunk, IsWellUntilItsBoundTakesAQuarterOfTheLatency) {
   const auto notes_if_well = [&](std::uint16_t steps, Duration bound, std::chrono::seconds slew_left = 0s) {
     Survey survey{.is_on_trunks = true};
     survey.notices = {{leader, {0s, 0s}}, {show::find_node(show, "foh-desk").value(), {0s, 0s}}};
-    survey.notices.front().bulletin.clock.state = timing::LockState::locked;
-    survey.notices.back().bulletin.clock = {
+    survey.notices.front().report.clock.state = timing::LockState::locked;
+    survey.notices.back().report.clock = {
         .reason = slew_left > 0s ? timing::Reason::slewing : timing::Reason::bound_too_wide,
         .bound = bound,
         .steps_removed = steps,

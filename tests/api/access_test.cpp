@@ -10,9 +10,9 @@ constexpr char kShort[] = "sixteen-letters!";
 constexpr char kLong[] = "6f1c0d0e5b7a49d2a3c1e8f47b90d215";
 constexpr uid_t kSomebodyElse = 54321;
 
-class Door : public testing::Test {
+class TokenAccess : public testing::Test {
  protected:
-  Door() {
+  TokenAccess() {
     router.add({"POST", "/mute", Role::operator_});
     router.add({"GET", "/routes", Role::viewer});
     router.add({"GET", "/who", Role::stranger});
@@ -38,14 +38,14 @@ class Door : public testing::Test {
   Router router{Access()};
 };
 
-TEST_F(Door, AGuesserIsNotToldOfARightGuessEither) {
+TEST_F(TokenAccess, AGuesserIsNotToldOfARightGuessEither) {
   give_tokens();
   EXPECT_LT(guess({"10.0.0.2"}, "/who"), 100);
   EXPECT_LT(guess({"10.0.0.1"}), 100);
   EXPECT_EQ(status(kShort), 429);
 }
 
-TEST_F(Door, AGuesserDoesNotLockOutTheCrew) {
+TEST_F(TokenAccess, AGuesserDoesNotLockOutTheCrew) {
   give_tokens();
   const http::Source own_user{"", geteuid()};
   ASSERT_EQ(status(kShort), 200);
@@ -57,13 +57,13 @@ TEST_F(Door, AGuesserDoesNotLockOutTheCrew) {
   EXPECT_EQ(status(kShort, own_user), 200);
 }
 
-TEST_F(Door, RepeatingOneWrongTokenIsNotGuessing) {
+TEST_F(TokenAccess, RepeatingOneWrongTokenIsNotGuessing) {
   give_tokens();
   for (int n = 0; n < 100; ++n) ASSERT_EQ(status("last night's token"), 401);
   EXPECT_EQ(status(kShort), 200);
 }
 
-TEST_F(Door, AFileWithAMistakeStillRevokesAndGrantsNothing) {
+TEST_F(TokenAccess, AFileWithAMistakeStillRevokesAndGrantsNothing) {
   give_tokens();
   const std::string text = fmt::format("# operator anna {}\noperater ben {}\noperator cy {}x", kShort, kLong, kLong);
   EXPECT_FALSE(router.replace_tokens(text, "tokens"));
@@ -72,19 +72,19 @@ TEST_F(Door, AFileWithAMistakeStillRevokesAndGrantsNothing) {
   EXPECT_EQ(status(kLong + std::string("x")), 401);
 }
 
-TEST_F(Door, RevokingTheLastTokenLetsNobodyIn) {
+TEST_F(TokenAccess, RevokingTheLastTokenLetsNobodyIn) {
   give_tokens();
   EXPECT_FALSE(router.replace_tokens("", "tokens"));
   EXPECT_EQ(status(kLong), 401);
   EXPECT_EQ(status("", {"", geteuid()}), 401);
 }
 
-TEST_F(Door, AFileFromNotepadIsRead) {
+TEST_F(TokenAccess, AFileFromNotepadIsRead) {
   EXPECT_TRUE(router.replace_tokens(fmt::format("\xEF\xBB\xBFoperator anna {}\r\n", kShort), "tokens"));
   EXPECT_EQ(status(kShort), 200);
 }
 
-TEST_F(Door, WithoutTokensOtherUsersOnlyLook) {
+TEST_F(TokenAccess, WithoutTokensOtherUsersOnlyLook) {
   EXPECT_EQ(status("", {"", geteuid()}), 200);
   EXPECT_EQ(status("", {"", 0}), 200);
   EXPECT_EQ(status("", {"", kSomebodyElse}), 403);

@@ -52,7 +52,7 @@ struct AFloodOfReads : testing::Test {
     router.add({"POST", "/routes", Role::operator_, note});
     router.add({"GET", "/log", Role::viewer, [this](const Call& call, std::string_view) {
                   served.push_back(call.caller.name);
-                  hatch.ask([](control::ControllerApi& desk) { return desk.log(0, 1); }, [](const auto&) {});
+                  controller_queue.ask([](control::ControllerApi& desk) { return desk.log(0, 1); }, [](const auto&) {});
                 }});
   }
 
@@ -63,9 +63,9 @@ struct AFloodOfReads : testing::Test {
   }
 
   ManualServer server;
-  ControllerQueue hatch{server, [](const control::StoredShow&) {}};
+  ControllerQueue controller_queue{server, [](const control::StoredShow&) {}};
   Router router{anna_and_ben()};
-  ReadQueue reads{router, server, hatch};
+  ReadQueue reads{router, server, controller_queue};
   std::vector<std::string> served;
 };
 

@@ -4,9 +4,9 @@ import types
 
 import pytest
 from outside import simulated
-from outside.claims import judge_the_door
+from outside.claims import judge_recorded_requests
 from outside.clocks import judge_clocks
-from outside.history import Request, from_the_door
+from outside.history import Request, recorded_requests
 from outside.listen import judge_listen
 from outside.mischief import FIRST_STORMY_SEED
 from outside.nights import audit
@@ -69,7 +69,7 @@ def test_the_checker_finds_a_planted_violation(night, tmp_path, promise, file, w
         path.write_text("".join(" ".join(f) + "\n" for f in records))
     run = Run(tmp_path)
     if promise in ("ack", "keep", "last-word"):
-        judge_patch(run, judge_clocks(run), judge_sound(run), from_the_door(run))
+        judge_patch(run, judge_clocks(run), judge_sound(run), recorded_requests(run))
     elif promise == "listen":
         judge_listen(run, night[1])
     elif promise != "evidence":
@@ -84,7 +84,7 @@ def test_the_checker_finds_a_swap_that_did_not_wait_for_its_stream(night):
         run.freezes[stream["sender"]].append(LinkFault(0, NEVER, "-", 0, "freeze", []))
     for stint in (stint for n in clocks.devices for life in run.lives[n] for stint in life.stints):
         stint.first_heard = NEVER
-    judge_patch(run, clocks, excuses, from_the_door(run))
+    judge_patch(run, clocks, excuses, recorded_requests(run))
     assert run.violations["swap"]
 
 
@@ -94,7 +94,7 @@ def test_the_checker_lets_a_keeper_silence_only_an_old_disk_that_is_unconfirmed(
     for life in run.lives[run.place["stage-array"]]:
         life.disk = disk
         life.said["table"].insert(0, (confirmed, 0, 1))
-    judge_patch(run, judge_clocks(run), judge_sound(run), from_the_door(run))
+    judge_patch(run, judge_clocks(run), judge_sound(run), recorded_requests(run))
     assert any("for want of a table" in found for found in run.violations["play"])
 
 
@@ -112,10 +112,10 @@ def test_the_last_packets_before_a_power_cut_are_withheld_only_if_those_before_t
     assert missed == [f"wedge-4:1 ({run.streams[gap[2]]['name']}) misses 4 owed packets"] * (last_cause == "lost")
 
 
-def test_the_checker_finds_a_door_whose_record_is_not_what_clients_sent(night):
+def test_the_checker_finds_a_controller_whose_record_is_not_what_clients_sent(night):
     run = Run(night[0])
-    judge_the_door(run, [Request("cue-1", "patch", 0, order=1)])
-    assert all(any(words in found for found in run.violations["evidence"]) for words in ("no door", "no client"))
+    judge_recorded_requests(run, [Request("cue-1", "patch", 0, order=1)])
+    assert all(any(words in found for found in run.violations["evidence"]) for words in ("no controller", "no client"))
 
 
 @pytest.mark.parametrize("second_begins, lawful", [(19_200, True), (9_600, False)])

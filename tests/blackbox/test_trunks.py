@@ -56,8 +56,8 @@ def start_plant(hall, show, machines, least_ms, jitter_ms=0.5):
         machine["host"] = f"10.9.0.{number}"
     servers = servers_in(hall, index)
     hall.ip(*(f"address add 10.9.0.{number}/24 dev lan" for number in (101, 102, 201, 202)))
-    doors = "10.9.0.101=10.9.0.1", "10.9.0.102=10.9.0.2"
-    path = hall.start(Path(CORVANE).with_name("rough_path"), SEED, least_ms, jitter_ms, 0.02, "10.9.0.201,10.9.0.202", 7400, *doors)
+    forwards = "10.9.0.101=10.9.0.1", "10.9.0.102=10.9.0.2"
+    path = hall.start(Path(CORVANE).with_name("rough_path"), SEED, least_ms, jitter_ms, 0.02, "10.9.0.201,10.9.0.202", 7400, *forwards)
     libraries = [Path(CORVANE).with_name("libdetuned_clock.so").resolve(strict=True)]
     libraries += [word.removeprefix("LD_PRELOAD=") for word in hall.pace.prefix if word.startswith("LD_PRELOAD=")]
     with hall.pace.held():

@@ -17,7 +17,7 @@ class SoundSystems : public AtTheDesk {
   }
 
   void report(NodeId device, SoundSystem delays) {
-    model.node(device).agent->logbook().note_sound_system(delays);
+    model.node(device).agent->incident_log().note_sound_system(delays);
     model.run_for(1100ms);
   }
 };

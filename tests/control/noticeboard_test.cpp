@@ -6,7 +6,7 @@
 namespace corvane::control {
 namespace {
 
-TEST(StatusCache, AReplayedBulletinDoesNotMakeASilentNodeLookAlive) {
+TEST(StatusCache, AReplayedStatusReportDoesNotMakeASilentNodeLookAlive) {
   const auto at = [](Duration span) { return LocalTime{} + span; };
   StatusCache board;
   board.pin(3, Leg::red, {.life = 7, .sequence = 50}, at(0s));
@@ -22,7 +22,7 @@ TEST(StatusCache, AReplayFromAnUnknownLifeDoesNotSilenceALivingNodeForGood) {
   board.pin(3, Leg::red, {.life = 9, .sequence = 100}, {});
   board.pin(3, Leg::red, {.life = 7, .sequence = 50}, {});
   for (const std::uint64_t sequence : {101, 102, 103}) board.pin(3, Leg::red, {.life = 9, .sequence = sequence}, {});
-  EXPECT_EQ(board.list(3, {}).at(0).bulletin.life, 9);
+  EXPECT_EQ(board.list(3, {}).at(0).report.life, 9);
 }
 
 }  // namespace

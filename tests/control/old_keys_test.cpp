@@ -70,7 +70,7 @@ class OldKeys : public testing::Test {
     run_for(300ms);
   }
 
-  void send_bulletins(Host& box, Uid as, int count = 10) {
+  void send_reports(Host& box, Uid as, int count = 10) {
     if (running.insert(&box).second) {
       box.client.emplace(ShowClientSettings{box.key_store.ring().box, true}, 1, box);
       box.client->set_controllers({kController});
@@ -79,10 +79,10 @@ class OldKeys : public testing::Test {
     run_for(2s);
     for (int n = 0; n < count; ++n) {
       const Keyring& ring = box.key_store.ring();
-      StatusReport bulletin{.life = 1, .sequence = ++sequence};
-      bulletin.keys = {ring.oldest().number, ring.newest().number, ring.newest().number,
-                       box.key_store.retired_before()};
-      say(box, as, bulletin);
+      StatusReport status_report{.life = 1, .sequence = ++sequence};
+      status_report.keys = {ring.oldest().number, ring.newest().number, ring.newest().number,
+                            box.key_store.retired_before()};
+      say(box, as, status_report);
     }
   }
 
@@ -124,10 +124,10 @@ class OldKeys : public testing::Test {
 
 TEST_F(OldKeys, ARemovedBoxIsNeitherSentNewKeysNorWaitedFor) {
   controller.on_opened({});
-  send_bulletins(stolen, kStolen);
+  send_reports(stolen, kStolen);
   change_keys();
-  send_bulletins(member, kMember);
-  send_bulletins(stolen, kStolen);
+  send_reports(member, kMember);
+  send_reports(stolen, kStolen);
   EXPECT_EQ(newest(member), 2);
   EXPECT_EQ(newest(stolen), 1);
   EXPECT_EQ(controller.keys().oldest_accepted, 2);
@@ -138,10 +138,10 @@ TEST_F(OldKeys, AnOldStoreGivesNoKeysUntilMostKeepersShowThatItLacksNoRemoval) {
   leading = &leader;
   leader.on_opened({});
   change_keys();
-  send_bulletins(stolen, kStolen, 50);
+  send_reports(stolen, kStolen, 50);
   EXPECT_EQ(newest(stolen), 1);
-  send_bulletins(member, kMember);
-  send_bulletins(stolen, kStolen);
+  send_reports(member, kMember);
+  send_reports(stolen, kStolen);
   EXPECT_EQ(newest(stolen), 2);
 }
 
@@ -150,27 +150,27 @@ TEST_F(OldKeys, AControllerThatHasHeardMostKeepersDoesNotKeepNewKeysBackForANode
   Controller leader(settings(false), 1, host, [this] { return now; });
   leading = &leader;
   leader.on_opened({});
-  send_bulletins(member, kMember, 1);
+  send_reports(member, kMember, 1);
   EXPECT_EQ(newest(member), 2);
 }
 
 TEST_F(OldKeys, AStandbyHandsOutNoKeySinceItsShowMayBeOld) {
   change_keys();
-  send_bulletins(member, kMember);
+  send_reports(member, kMember);
   EXPECT_EQ(newest(member), 1);
   controller.on_opened({});
-  send_bulletins(member, kMember);
+  send_reports(member, kMember);
   EXPECT_EQ(newest(member), 2);
 }
 
 TEST_F(OldKeys, AClaimToALaterShowDoesNotPreventNewKeys) {
   controller.on_opened({});
-  send_bulletins(member, kMember);
+  send_reports(member, kMember);
   EXPECT_TRUE(is_believed(stolen, 1000));
   change_keys();
   for (int n = 0; n < 3; ++n) {
     claim(stolen, 1000);
-    send_bulletins(member, kMember, 1);
+    send_reports(member, kMember, 1);
   }
   EXPECT_EQ(newest(member), 2);
   EXPECT_FALSE(is_believed(stolen, 1000)) << "the claim has gone with its key";
@@ -178,7 +178,7 @@ TEST_F(OldKeys, AClaimToALaterShowDoesNotPreventNewKeys) {
 
 TEST_F(OldKeys, ARetiredKeyClaimsALaterShowOnlyForANodeOfTheShowAndUntilItIsForgotten) {
   controller.on_opened({});
-  send_bulletins(member, kMember);
+  send_reports(member, kMember);
   change_keys(true);
   Host stranger{show_keys().for_box("stranger")};
   EXPECT_FALSE(is_believed(stranger, 1000));
@@ -193,7 +193,7 @@ TEST_F(OldKeys, ARetiredKeyClaimsALaterShowOnlyForANodeOfTheShowAndUntilItIsForg
 TEST_F(OldKeys, ARetiredKeyStaysSoThoughTheControllerStartsAgainWhileANodeIsOff) {
   controller.on_opened({});
   change_keys();
-  send_bulletins(member, kMember);
+  send_reports(member, kMember);
   ASSERT_EQ(controller.keys().oldest_accepted, 2);
   const Contents store = host.disk;
 
@@ -210,14 +210,14 @@ TEST_F(OldKeys, ARetiredKeyStaysSoThoughTheControllerStartsAgainWhileANodeIsOff)
 TEST_F(OldKeys, ARetiredKeyStaysSoThoughTheStoreIsLostWhileANodeIsOff) {
   controller.on_opened({});
   change_keys();
-  send_bulletins(member, kMember, 20);
+  send_reports(member, kMember, 20);
   ASSERT_EQ(member.key_store.ring().oldest().number, 2);
 
   running.clear();
   Controller restarted(settings(false), 2, host, [this] { return now; });
   leading = &restarted;
   restarted.on_opened({});
-  send_bulletins(member, kMember, 1);
+  send_reports(member, kMember, 1);
   EXPECT_EQ(restarted.keys().oldest_accepted, 2);
 }
 
@@ -227,7 +227,7 @@ TEST_F(OldKeys, AKeyThatTheFileRetiresIsNotBelievedOnAnEmptyStore) {
   Host stranger{show_keys().for_box("stranger")};
   EXPECT_FALSE(is_believed(stranger, 1000));
   EXPECT_FALSE(is_believed(stolen, 1000));
-  send_bulletins(stolen, kStolen);
+  send_reports(stolen, kStolen);
   EXPECT_EQ(newest(stolen), 1);
 }
 
@@ -238,7 +238,7 @@ TEST_F(OldKeys, ARemovedBoxCannotRetireAKey) {
   file.generations = {file.newest()};
   Host removed(file);
   removed.key_store.note_retired_before(2);
-  send_bulletins(removed, kStolen, 1);
+  send_reports(removed, kStolen, 1);
   EXPECT_EQ(controller.keys().oldest_accepted, 1);
 }
 
@@ -269,12 +269,12 @@ TEST_F(OldKeys, AStandbyThatIsNotBelievedDoesNotKeepAnOldStoreOnARetiredKey) {
   server.set_members(show, kController, false);
   server.serve({1, 1});
   const auto hear = [&](Uid from, ControlTransport::Signer signer, bool is_stale) {
-    StatusReport bulletin{.life = 1};
-    bulletin.keys = {2, 2, 2, 2};
+    StatusReport status_report{.life = 1};
+    status_report.keys = {2, 2, 2, 2};
     ControlTransport::Delivery delivery;
     delivery.from = from;
     delivery.signer = signer;
-    delivery.message = bulletin;
+    delivery.message = status_report;
     return server.hear(Leg::red, delivery, is_stale, now);
   };
   ASSERT_EQ(hear(kMember, {holder_of("gm"), 2}, false), KeyServer::Standing::member);

@@ -19,7 +19,7 @@ class Telemetry : public AtTheDesk {
     };
   }
 
-  IncidentLog& logbook() { return model.node(0).agent->logbook(); }
+  IncidentLog& incident_log() { return model.node(0).agent->incident_log(); }
 
   /// Without the reports of the boxes' settings.
   std::vector<Model::Datagram> overheard() const {
@@ -34,8 +34,8 @@ class Telemetry : public AtTheDesk {
 };
 
 TEST_F(Telemetry, HealthReachesTheListWithinASecond) {
-  logbook().note_clock({.state = timing::LockState::holdover});
-  logbook().note_stats({.played = 1000, .skew = 2ms});
+  incident_log().note_clock({.state = timing::LockState::holdover});
+  incident_log().note_stats({.played = 1000, .skew = 2ms});
   model.run_for(1010ms);
   const Health health = desk().devices()[0].health.value();
   EXPECT_EQ(health.clock.state, timing::LockState::holdover);
@@ -47,7 +47,7 @@ class SlowReports : public Telemetry, public testing::WithParamInterface<NodeId>
  protected:
   SlowReports() {
     for (NodeId node = 0; node < 3; ++node)
-      model.node(node).agent->logbook().note_clock({.state = timing::LockState::locked});
+      model.node(node).agent->incident_log().note_clock({.state = timing::LockState::locked});
     model.run_for(1s);
     model.wiretap.clear();
     model.loss = 1;
@@ -78,7 +78,7 @@ INSTANTIATE_TEST_SUITE_P(FromNoRackOneOrAll, SlowReports, testing::Values(0, 1, 
 
 TEST_F(Telemetry, GapsWaitForAControllerAndArriveOnceAndInOrder) {
   model.controller().power_off();
-  for (media::PacketNumber i = 0; i < 300; ++i) logbook().note_gap({.first = 10 * i, .packets = 1});
+  for (media::PacketNumber i = 0; i < 300; ++i) incident_log().note_gap({.first = 10 * i, .packets = 1});
   model.run_for(3s);
   model.loss = model.duplication = 0.3;
   model.controller().power_on();
@@ -89,7 +89,7 @@ TEST_F(Telemetry, GapsWaitForAControllerAndArriveOnceAndInOrder) {
 
 TEST_F(Telemetry, GapsThatWaitForAControllerOutliveTheDevicesPowerAndArriveOnce) {
   model.controller().power_off();
-  for (media::PacketNumber i = 0; i < 50; ++i) logbook().note_gap({.first = 10 * i, .packets = 1});
+  for (media::PacketNumber i = 0; i < 50; ++i) incident_log().note_gap({.first = 10 * i, .packets = 1});
   model.run_for(400ms);
   for (int restart = 0; restart < 3; ++restart) {
     model.node(0).power_off();
@@ -103,7 +103,7 @@ TEST_F(Telemetry, GapsThatWaitForAControllerOutliveTheDevicesPowerAndArriveOnce)
 
 TEST_F(Telemetry, AFullBookOfGapsThatAnOlderDiskBringsBackArrivesOnce) {
   model.controller().power_off();
-  for (media::PacketNumber i = 0; i < 500; ++i) logbook().note_gap({.first = 10 * i, .packets = 1});
+  for (media::PacketNumber i = 0; i < 500; ++i) incident_log().note_gap({.first = 10 * i, .packets = 1});
   model.run_for(400ms);
   const Contents older = model.node(0).disk.contents;
   model.controller().power_on();
@@ -120,7 +120,7 @@ TEST_F(Telemetry, AFullBookIsNotSavedAgainAndAgain) {
   model.controller().power_off();
   auto saves_after = [&, first = 0](int count) mutable {
     for (int n = 0; n < count; ++n) {
-      logbook().note_gap({.first = first += 10, .packets = 1});
+      incident_log().note_gap({.first = first += 10, .packets = 1});
       model.run_for(5ms);
     }
     model.run_for(1s);
@@ -133,7 +133,7 @@ TEST_F(Telemetry, AFullBookIsNotSavedAgainAndAgain) {
 TEST_F(Telemetry, TheEndOfALongOutageReachesAControllerThatWasAwayAtThePowerCut) {
   model.controller().power_off();
   for (media::PacketNumber first = 0; first < 2000; first += 10) {
-    logbook().note_gap({.first = first, .packets = 10});
+    incident_log().note_gap({.first = first, .packets = 10});
     model.run_for(10ms);
   }
   model.node(0).reboot();
@@ -146,7 +146,7 @@ TEST_F(Telemetry, TheEndOfALongOutageReachesAControllerThatWasAwayAtThePowerCut)
 TEST_F(Telemetry, ALongOutageUntilAPowerCutIsLoggedButForItsLastQuarterOfASecond) {
   model.controller().power_off();
   for (media::PacketNumber first = 0; first < 60'100; first += 10) {
-    logbook().note_gap({.first = first, .packets = 10});
+    incident_log().note_gap({.first = first, .packets = 10});
     model.run_for(10ms);
   }
   model.node(0).reboot();
@@ -162,7 +162,7 @@ TEST_F(Telemetry, ALongOutageThatEndsJustBeforeAPowerCutIsLoggedWhole) {
     for (const int pieces : {1500, 1507, 1514}) {
       if (is_away) model.controller().power_off();
       for (int piece = 0; piece < pieces; ++piece, next += 10) {
-        logbook().note_gap({.first = next, .packets = 10});
+        incident_log().note_gap({.first = next, .packets = 10});
         model.run_for(10ms);
       }
       model.run_for(40ms);
@@ -179,7 +179,7 @@ TEST_F(Telemetry, AnOutageThatLastsUntilAPowerCutLacksAtMostItsLastTwoPieces) {
   for (const Duration off : {100ms, 1000ms}) {
     for (const int pieces : {150, 157, 164}) {
       for (int piece = 0; piece < pieces; ++piece, next += 10) {
-        logbook().note_gap({.first = next, .packets = 10});
+        incident_log().note_gap({.first = next, .packets = 10});
         model.run_for(10ms);
       }
       model.node(0).power_off();
@@ -194,7 +194,7 @@ TEST_F(Telemetry, AnOutageThatLastsUntilAPowerCutLacksAtMostItsLastTwoPieces) {
 TEST_F(Telemetry, AGapThatWasOpenWhenItsDeviceWasCutOffIsToldOnceAndWhole) {
   for (media::PacketNumber first = 0; first < 3000; first += 10) {
     model.loss = first >= 1100 && first < 2000 ? 1 : 0;
-    logbook().note_gap({.first = first, .packets = 10});
+    incident_log().note_gap({.first = first, .packets = 10});
     model.run_for(10ms);
   }
   model.run_for(2s);
@@ -225,7 +225,7 @@ TEST_F(Telemetry, AStormOfGapsIsToldWholeInAFewIncidentsASecondAndSeldomSaved) {
   for (media::PacketNumber first = 0; first < kPackets; first += 10) {
     if (first == 1000) std::tie(before, saves) = std::pair(gaps.size(), model.node(0).disk.past.size());
     for (media::OutputId output = 0; output < kOutputs; ++output)
-      logbook().note_gap({.output = output, .first = first, .packets = 3});
+      incident_log().note_gap({.output = output, .first = first, .packets = 3});
     model.run_for(10ms);
   }
   // In those 3 s there were 12,000 gaps. GapPace calls it a storm at 2,000 in a second.
@@ -248,7 +248,7 @@ TEST_F(Telemetry, AnOutageWithNoEndIsSavedOnlyAFewTimesASecond) {
   std::size_t saves = 0;
   for (media::PacketNumber first = 0; first < 25'000; first += 10) {
     if (first == 15'000) saves = model.node(0).disk.past.size();
-    logbook().note_gap({.first = first, .packets = 10});
+    incident_log().note_gap({.first = first, .packets = 10});
     model.run_for(10ms);
   }
   EXPECT_LE(model.node(0).disk.past.size() - saves, 55);
@@ -258,7 +258,7 @@ TEST_F(Telemetry, TheSavesOfAnOutageSendNoStatuses) {
   model.controller().power_off();
   for (media::PacketNumber first = 0; first < 3000; first += 10) {
     if (first == 1000) model.wiretap.clear();
-    logbook().note_gap({.first = first, .packets = 10});
+    incident_log().note_gap({.first = first, .packets = 10});
     model.run_for(10ms);
   }
   // For 2 s on both legs: its five reminders a second, and each device's regular report.
@@ -268,7 +268,7 @@ TEST_F(Telemetry, TheSavesOfAnOutageSendNoStatuses) {
 TEST_F(Telemetry, GapsThatAControllerTakesAreNeverSaved) {
   const std::size_t saves = model.node(0).disk.past.size();
   for (media::PacketNumber first = 0; first < 2000; first += 10) {
-    logbook().note_gap({.first = first, .packets = 10});
+    incident_log().note_gap({.first = first, .packets = 10});
     model.run_for(10ms);
   }
   EXPECT_EQ(model.node(0).disk.past.size(), saves);
@@ -280,7 +280,7 @@ TEST_F(Telemetry, AControllerThatIsSlowToAnswerBringsNoMoreStatusesAndNoSaves) {
   for (media::PacketNumber first = 0; first < 5000; first += 10) {
     if (first == 1000) model.wiretap.clear();
     if (first == 2000) saves = model.node(0).disk.past.size();
-    logbook().note_gap({.first = first, .packets = 10});
+    incident_log().note_gap({.first = first, .packets = 10});
     model.run_for(10ms);
   }
   // For 4 s on both legs: a Poll for each of its five reports a second, and for each regular one.
@@ -293,7 +293,7 @@ TEST_F(Telemetry, AControllerThatIsSlowToAnswerBringsNoMoreStatusesAndNoSaves) {
 
 TEST_F(Telemetry, AGapFromJustBeforeAPowerCutReachesAControllerThatWasAway) {
   model.controller().power_off();
-  logbook().note_gap({.first = 10, .packets = 1});
+  incident_log().note_gap({.first = 10, .packets = 1});
   model.run_for(200ms);
   model.node(0).reboot();
   model.controller().power_on();
@@ -303,7 +303,7 @@ TEST_F(Telemetry, AGapFromJustBeforeAPowerCutReachesAControllerThatWasAway) {
 
 TEST_F(Telemetry, AGapReachesTheControllerAtOnce) {
   for (media::PacketNumber i = 1; i <= 5; ++i) {
-    logbook().note_gap({.first = 10 * i, .packets = 1});
+    incident_log().note_gap({.first = 10 * i, .packets = 1});
     model.run_for(10ms);
     EXPECT_EQ(gaps.size(), i);
     model.run_for(1130ms);
@@ -311,14 +311,14 @@ TEST_F(Telemetry, AGapReachesTheControllerAtOnce) {
 }
 
 TEST_F(Telemetry, OneCopyThatDiffersIsATrouble) {
-  logbook().note_differing_copy();
+  incident_log().note_differing_copy();
   model.run_for(1010ms);
   EXPECT_EQ(std::ranges::count(desk().troubles(), Trouble::Kind::forged, &Trouble::kind), 1);
 }
 
 TEST_F(Telemetry, ALongOutageIsOneIncidentAndAnOverflowIsCounted) {
-  for (media::PacketNumber i = 0; i < 5000; ++i) logbook().note_gap({.first = 40 * i, .packets = 40});
-  for (media::PacketNumber i = 0; i < 1000; ++i) logbook().note_gap({.output = 1, .first = 10 * i, .packets = 1});
+  for (media::PacketNumber i = 0; i < 5000; ++i) incident_log().note_gap({.first = 40 * i, .packets = 40});
+  for (media::PacketNumber i = 0; i < 1000; ++i) incident_log().note_gap({.output = 1, .first = 10 * i, .packets = 1});
   model.run_for(2s);
   EXPECT_EQ(gaps.at(0).packets, 200'000);
   EXPECT_EQ(gaps.size() + lost, 1001);

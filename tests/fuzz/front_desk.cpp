@@ -33,7 +33,7 @@ FrontDesk::FrontDesk(Stand& controller)
   settle();
 }
 
-// An errand that is slow ends the hatch's share of a turn, so it may take several to empty it.
+// An errand that is slow ends the queue's share of a turn, so it may take several to empty it.
 void FrontDesk::settle() {
   for (int round = 0; round < 100; ++round) {
     service_.attend(controller_.desk());

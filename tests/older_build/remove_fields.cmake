@@ -1,4 +1,4 @@
-# Copies the schema from FROM to TO, less a field of a device's status, of a switch's bulletin and of a stored record.
+# Copies the schema from FROM to TO, less a field of a device's status, of a switch's status report and of a stored record.
 function(copy_without file)
   file(READ ${FROM}/${file} text)
   foreach(pattern IN LISTS ARGN)

@@ -4,7 +4,7 @@
 namespace corvane::physics {
 namespace {
 
-class Docketed : public OneCable, fabric::FrameRefResolver {
+class SentByRef : public OneCable, fabric::FrameRefResolver {
  protected:
   void SetUp() override {
     power_up();
@@ -35,7 +35,7 @@ class Docketed : public OneCable, fabric::FrameRefResolver {
   }
 };
 
-TEST_F(Docketed, ALossIsRecordedFromTheHeadersAlone) {
+TEST_F(SentByRef, ALossIsRecordedFromTheHeadersAlone) {
   expired_ = true;
   inflict(show::Cut{});
   pass_on();
@@ -43,22 +43,22 @@ TEST_F(Docketed, ALossIsRecordedFromTheHeadersAlone) {
   EXPECT_EQ(harmed(evidence::Harm::dropped), 1);
 }
 
-TEST_F(Docketed, AReplayOutlastsTheDocket) {
+TEST_F(SentByRef, AReplayOutlastsTheFrameRef) {
   inflict(show::Replay{.after = 2s, .share = 1});
   pass_on();
   run_for(1ms);
   expired_ = true;
   run_for(3s);
   ASSERT_EQ(carried_.size(), 2);
-  EXPECT_FALSE(carried_[1].frame.docket());
+  EXPECT_FALSE(carried_[1].frame.ref());
   EXPECT_TRUE(std::ranges::equal(carried_[1].frame.bytes(), whole_.bytes()));
 }
 
-TEST_F(Docketed, ACorruptedFrameGoesOnWholeWithItsDamage) {
+TEST_F(SentByRef, ACorruptedFrameGoesOnWholeWithItsDamage) {
   inflict(show::Corrupt{.share = 1});
   pass_on();
   run_for(1ms);
-  EXPECT_FALSE(carried_.at(0).frame.docket());
+  EXPECT_FALSE(carried_.at(0).frame.ref());
   EXPECT_FALSE(carried_.at(0).frame.is_plain_udp());
   EXPECT_EQ(carried_.at(0).frame.size(), whole_.size());
 }

@@ -83,16 +83,16 @@ TEST(Alarms, AnUnlockedReceiverFailsTheShowAtOnceAndIsNamed) {
   survey.devices.push_back({.node = receiver, .routes = {{route, "", control::Standing::acknowledged}}});
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
     survey.notices.push_back({node, {0s, 0s}});
-    control::StatusReport& bulletin = survey.notices.back().bulletin;
-    bulletin.clock = {.state = timing::LockState::locked,
-                      .grandmaster = show::identity_of(show.nodes[*find_node(show, "gm-main")])};
-    bulletin.ports.assign(show.nodes[node].ports.size(), {true, true});
+    control::StatusReport& report = survey.notices.back().report;
+    report.clock = {.state = timing::LockState::locked,
+                    .grandmaster = show::identity_of(show.nodes[*find_node(show, "gm-main")])};
+    report.ports.assign(show.nodes[node].ports.size(), {true, true});
   }
   alarms::Monitor monitor(show, *find_node(show, "controller"));
   for (const Duration now : {0s, 1s, 2s}) monitor.observe(survey, now);
   ASSERT_EQ(monitor.assessment().verdict, Verdict::protected_);
 
-  survey.notices[receiver].bulletin.clock.state = timing::LockState::unlocked;
+  survey.notices[receiver].report.clock.state = timing::LockState::unlocked;
   monitor.observe(survey, 2200ms);
   EXPECT_EQ(monitor.assessment().verdict, Verdict::failing);
   ASSERT_EQ(monitor.assessment().alarms.size(), 1);
@@ -535,7 +535,7 @@ TEST(Alarms, AStandbyControllerThatHangsIsNamedUntilItWakes) {
   EXPECT_THAT(night.after(9s).alarms, IsEmpty());
 }
 
-TEST(Alarms, AmongSwitchesThatSendNoBulletinsACutIsStillPlacedByWhoFallsSilent) {
+TEST(Alarms, AmongSwitchesThatSendNoStatusReportsACutIsStillPlacedByWhoFallsSilent) {
   show::Show show = load_show("shows/club.toml");
   for (show::Node& node : show.nodes) {
     if (node.role == show::Role::network_switch) node.ptp = timing::SwitchKind::transparent;
@@ -553,10 +553,10 @@ TEST(Alarms, BehindForeignBoundaryClocksAndUnderAForeignGrandmasterAQuietPlantRa
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
     if (show.nodes[node].role != show::Role::device && show.nodes[node].role != show::Role::grandmaster) continue;
     survey.notices.push_back({node, {0s, 0s}});
-    control::StatusReport& bulletin = survey.notices.back().bulletin;
-    bulletin.clock = {timing::LockState::unlocked, timing::Reason::bound_too_wide, 40us, kForeign};
-    bulletin.software_stamps = true;
-    bulletin.ports.assign(2, {.carrier = true, .answered = false});
+    control::StatusReport& report = survey.notices.back().report;
+    report.clock = {timing::LockState::unlocked, timing::Reason::bound_too_wide, 40us, kForeign};
+    report.software_stamps = true;
+    report.ports.assign(2, {.carrier = true, .answered = false});
   }
   alarms::Monitor monitor(show, *find_node(show, "controller"));
   Duration now{};
@@ -568,7 +568,7 @@ TEST(Alarms, BehindForeignBoundaryClocksAndUnderAForeignGrandmasterAQuietPlantRa
   EXPECT_EQ(settled().foreign_grandmaster, kForeign);
   EXPECT_THAT(settled().notes, ElementsAre(HasSubstr("40.0 µs")));
 
-  survey.notices.back().bulletin.clock.bound = 1ms;
+  survey.notices.back().report.clock.bound = 1ms;
   EXPECT_THAT(settled().alarms, ElementsAre(testing::Field(&alarms::Alarm::cause, alarms::Cause::clock_adrift)));
 }
 

@@ -1,4 +1,4 @@
-// A recording of a node's bulletins is no sign of its life.
+// A recording of a node's status reports is no sign of its life.
 #include <gmock/gmock.h>
 
 #include "control/transport.hpp"

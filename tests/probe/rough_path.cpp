@@ -38,7 +38,7 @@ class Path {
     const auto port = static_cast<std::uint16_t>(std::stoi(words.at(5)));
     for (const std::string& pair : std::span(words).subspan(6)) {
       const auto ends = split(pair, '=');
-      doors_.push_back(
+      forwarders_.push_back(
           {open_socket({wire::parse_ipv4(ends.at(0)).value(), port}), {wire::parse_ipv4(ends.at(1)).value(), port}});
     }
   }
@@ -46,16 +46,16 @@ class Path {
   void take_turn() {
     if (moved_ != moves) {
       moved_ = moves;
-      for (Door& door : doors_) door.callers.clear();
+      for (Forwarder& forwarder : forwarders_) forwarder.callers.clear();
     }
-    for (Door& door : doors_) {
-      while (const auto datagram = door.socket->receive()) {
-        Socket& onward = door.callers[datagram->from];
+    for (Forwarder& forwarder : forwarders_) {
+      while (const auto datagram = forwarder.socket->receive()) {
+        Socket& onward = forwarder.callers[datagram->from];
         if (!onward) onward = open_socket({sources_.at(moved_ % sources_.size()), 0});
-        hold(onward, door.target, *datagram);
+        hold(onward, forwarder.target, *datagram);
       }
-      for (const auto& [caller, onward] : door.callers) {
-        while (const auto datagram = onward->receive()) hold(door.socket, caller, *datagram);
+      for (const auto& [caller, onward] : forwarder.callers) {
+        while (const auto datagram = onward->receive()) hold(forwarder.socket, caller, *datagram);
       }
     }
     const TrueTime now = native::machine_now();
@@ -74,7 +74,7 @@ class Path {
   }
 
  private:
-  struct Door {
+  struct Forwarder {
     Socket socket;
     wire::Endpoint target;
     std::map<wire::Endpoint, Socket> callers{};
@@ -103,7 +103,7 @@ class Path {
   double jitter_;
   double loss_;
   std::vector<wire::Ipv4> sources_;
-  std::deque<Door> doors_;
+  std::deque<Forwarder> forwarders_;
   std::multimap<TrueTime, Held> held_;
   std::map<std::pair<UdpSocket*, wire::Endpoint>, TrueTime> latest_;
   int moved_ = 0;

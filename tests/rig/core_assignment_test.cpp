@@ -54,7 +54,7 @@ TEST(CoreAssignment, TheFestivalsBusiestNodesHaveTheFewestNeighbours) {
   const show::Show show = show::load_show(CORVANE_SOURCE_DIR "/shows/stenholt.toml").value();
   std::vector<os::Core> cores(32);
   std::iota(cores.begin(), cores.end(), 0);
-  const CoreAssignment seating = seat_nodes(show, cores, {.cables = CableKind::memory, .dockets = false});
+  const CoreAssignment seating = seat_nodes(show, cores, {.cables = CableKind::memory, .frame_refs = false});
   const auto on_core_of = [&](std::string_view name) {
     const Seat& seat = seating.seats[std::ranges::find(show.nodes, name, &show::Node::name) - show.nodes.begin()];
     return std::ranges::count(seating.seats, seat.cores, &Seat::cores);
@@ -63,12 +63,12 @@ TEST(CoreAssignment, TheFestivalsBusiestNodesHaveTheFewestNeighbours) {
   EXPECT_LT(on_core_of("main-foh-a"), on_core_of("lake-system"));
 }
 
-TEST(CoreAssignment, DocketsLeaveMoreCoresForTheHosts) {
+TEST(CoreAssignment, FrameRefsLeaveMoreCoresForTheHosts) {
   const show::Show show = show::load_show(CORVANE_SOURCE_DIR "/shows/stenholt.toml").value();
   std::vector<os::Core> cores(32);
   std::iota(cores.begin(), cores.end(), 0);
-  const auto last_hosts_core = [&](bool dockets) {
-    const CoreAssignment seating = seat_nodes(show, cores, {.cables = CableKind::memory, .dockets = dockets});
+  const auto last_hosts_core = [&](bool frame_refs) {
+    const CoreAssignment seating = seat_nodes(show, cores, {.cables = CableKind::memory, .frame_refs = frame_refs});
     os::Core last = 0;
     for (NodeId node = 0; node < show.nodes.size(); ++node) {
       if (show.nodes[node].role == show::Role::device) last = std::max(last, seating.seats[node].cores[0]);

@@ -19,16 +19,16 @@ class DepotTest : public testing::Test {
 
   static Buffer frame_of(std::uint32_t number) { return Buffer(1200, static_cast<std::uint8_t>(number)); }
 
-  std::optional<Buffer> redeem(FrameRef docket, std::uint32_t number) const {
+  std::optional<Buffer> redeem(FrameRef ref, std::uint32_t number) const {
     Buffer frame = frame_of(number);
     std::fill(frame.begin() + fabric::kOutlineBytes, frame.end(), ~number);
-    return last.redeem(docket, frame) ? std::optional(frame) : std::nullopt;
+    return last.redeem(ref, frame) ? std::optional(frame) : std::nullopt;
   }
 
   std::vector<FrameRef> fill(FrameStore& depot, TrueTime now) {
-    std::vector<FrameRef> dockets;
-    while (const FrameRef docket = depot.leave(frame_of(dockets.size()), now)) dockets.push_back(docket);
-    return dockets;
+    std::vector<FrameRef> frame_refs;
+    while (const FrameRef ref = depot.leave(frame_of(frame_refs.size()), now)) frame_refs.push_back(ref);
+    return frame_refs;
   }
 
   SharedMemory memory = SharedMemory::create(FrameStore::footprint(4)).value();
@@ -37,13 +37,13 @@ class DepotTest : public testing::Test {
 };
 
 TEST_F(DepotTest, WhenFullItRefusesRatherThanSpoilWhatMustBeKept) {
-  const std::vector<FrameRef> dockets = fill(first, TrueTime{});
-  EXPECT_GT(dockets.size(), 400);
+  const std::vector<FrameRef> frame_refs = fill(first, TrueTime{});
+  EXPECT_GT(frame_refs.size(), 400);
   EXPECT_FALSE(first.leave(frame_of(0), TrueTime{} + kKeep - 1ns));
-  for (std::uint32_t n = 0; n < dockets.size(); ++n) ASSERT_EQ(redeem(dockets[n], n), frame_of(n));
+  for (std::uint32_t n = 0; n < frame_refs.size(); ++n) ASSERT_EQ(redeem(frame_refs[n], n), frame_of(n));
 }
 
-TEST_F(DepotTest, ADocketWhosePlaceHasBeenUsedAgainIsRefused) {
+TEST_F(DepotTest, AFrameRefWhosePlaceHasBeenUsedAgainIsRefused) {
   const std::vector<FrameRef> old = fill(first, TrueTime{});
   EXPECT_EQ(fill(first, TrueTime{} + kKeep).size(), old.size());
   for (std::uint32_t n = 0; n < old.size(); ++n) ASSERT_FALSE(redeem(old[n], n));
@@ -65,8 +65,8 @@ TEST_F(DepotTest, AReaderThatIsBeingOvertakenGetsTheRightFrameOrNone) {
   if (writer == 0) {
     FrameStore hasty(memory.bytes(), {0, 1}, 0ns);
     for (std::uint32_t n = 0; n < 1'000'000; ++n) {
-      const FrameRef docket = hasty.leave(frame_of(n), TrueTime{});
-      if (docket.place == 0) Ring(trunk.bytes()).write(bytes_of(docket), bytes_of(n));
+      const FrameRef ref = hasty.leave(frame_of(n), TrueTime{});
+      if (ref.place == 0) Ring(trunk.bytes()).write(bytes_of(ref), bytes_of(n));
     }
     _exit(0);
   }
@@ -74,10 +74,10 @@ TEST_F(DepotTest, AReaderThatIsBeingOvertakenGetsTheRightFrameOrNone) {
   for (bool over = false; !over;) {
     over = waitpid(writer, nullptr, WNOHANG) != 0;
     Ring(trunk.bytes()).read([&](Bytes message) {
-      const auto docket = take_value<FrameRef>(message);
+      const auto ref = take_value<FrameRef>(message);
       const auto n = take_value<std::uint32_t>(message);
       for (int again = 0; again < 1000; ++again) {
-        const std::optional<Buffer> frame = redeem(docket, n);
+        const std::optional<Buffer> frame = redeem(ref, n);
         if (!frame) break;
         wrong += *frame != frame_of(n);
       }

@@ -25,7 +25,7 @@ class FreightTest : public testing::Test, Cables {
   /// As the second switch holds it.
   fabric::Frame cross_trunk(const Buffer& frame) {
     EXPECT_TRUE(first.send(*this, 1, first.receive(pool, 0, frame, now), now, now));
-    return docket ? second.receive(pool, sent, docket) : second.receive(pool, 1, sent, now);
+    return ref ? second.receive(pool, sent, ref) : second.receive(pool, 1, sent, now);
   }
   bool deliver(const fabric::Frame& frame, TrueTime arrival) {
     sent.clear();
@@ -40,13 +40,13 @@ class FreightTest : public testing::Test, Cables {
   fabric::FramePool pool;
   TrueTime now;
   Buffer sent;
-  fabric::FrameRef docket;
+  fabric::FrameRef ref;
 
  private:
-  void send(PortId port, Bytes frame, TrueTime arrival) override { send_docket(port, frame, {}, arrival); }
-  void send_docket(PortId, Bytes outline, fabric::FrameRef given, TrueTime) override {
+  void send(PortId port, Bytes frame, TrueTime arrival) override { send_by_ref(port, frame, {}, arrival); }
+  void send_by_ref(PortId, Bytes outline, fabric::FrameRef given, TrueTime) override {
     sent.assign(outline.begin(), outline.end());
-    docket = given;
+    ref = given;
   }
   std::optional<TrueTime> send_stamped(PortId, Bytes) override { return {}; }
   void flush(TrueTime) override {}
@@ -77,7 +77,7 @@ TEST_F(FreightTest, OnceTheDepotIsFullMediaCrossesWhole) {
   EXPECT_EQ(sent, audio);
 }
 
-TEST_F(FreightTest, AnExpiredDocketDeliversNothingAndIsALossUnlessTheFrameWasDeadAnyway) {
+TEST_F(FreightTest, AnExpiredFrameRefDeliversNothingAndIsALossUnlessTheFrameWasDeadAnyway) {
   const fabric::Frame held = cross_trunk(frame_to(5004, wire::Traffic::audio));
   for (int frame = 0; frame < 300; ++frame, now = now + 1s) cross_trunk(frame_to(5004, wire::Traffic::audio, 1));
   EXPECT_FALSE(deliver(held, now));

@@ -27,9 +27,9 @@ bool needs_grandmaster(const show::Event& event) {
 
 }  // namespace
 
-Deputy::Deputy(const show::Show& show, const show::Scenario& scenario, const MachineSlot& berth, Gateway& gateway,
+Deputy::Deputy(const show::Show& show, const show::Scenario& scenario, const MachineSlot& slot, Gateway& gateway,
                Share& share, worlds::Conductor& conductor)
-    : show_(show), berth_(berth), gateway_(gateway), share_(share), conductor_(conductor) {
+    : show_(show), slot_(slot), gateway_(gateway), share_(share), conductor_(conductor) {
   for (const show::Event& event : scenario.events) {
     if (needs_grandmaster(event)) unruled_.insert(TrueTime{} + event.at);
   }
@@ -88,7 +88,7 @@ void Deputy::confer(TrueTime now) {
 }
 
 void Deputy::propose(TrueTime event) {
-  if (const auto leader = grandmaster()) gateway_.send_minutes(minutes_.propose(event, berth_.here, *leader));
+  if (const auto leader = grandmaster()) gateway_.send_minutes(minutes_.propose(event, slot_.here, *leader));
 }
 
 std::pair<TrueTime, std::size_t> Deputy::call(const std::vector<std::string>& words, const show::Event& event,

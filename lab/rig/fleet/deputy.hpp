@@ -10,7 +10,7 @@ namespace corvane::fleet {
 /// For the launcher's main thread. The references outlive it.
 class Deputy final : public worlds::Company {
  public:
-  Deputy(const show::Show& show, const show::Scenario& scenario, const MachineSlot& berth, Gateway& gateway,
+  Deputy(const show::Show& show, const show::Scenario& scenario, const MachineSlot& slot, Gateway& gateway,
          Share& share, worlds::Conductor& conductor);
 
   /// Runs through whatever happened before `now`, and takes up this machine's share from there.
@@ -23,7 +23,7 @@ class Deputy final : public worlds::Company {
   std::pair<TrueTime, std::size_t> call(const std::vector<std::string>& words, const show::Event& event, TrueTime now,
                                         std::uint64_t seed);
 
-  bool runs_here(NodeId node) const override { return berth_.holds(node); }
+  bool runs_here(NodeId node) const override { return slot_.holds(node); }
   std::optional<NodeId> grandmaster() const override;
   std::optional<NodeId> grandmaster_for(const show::Event& event) const override;
 
@@ -34,7 +34,7 @@ class Deputy final : public worlds::Company {
   Word own_word() const;
 
   const show::Show& show_;
-  const MachineSlot& berth_;
+  const MachineSlot& slot_;
   Gateway& gateway_;
   Share& share_;
   worlds::Conductor& conductor_;

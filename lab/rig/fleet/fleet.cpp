@@ -25,20 +25,20 @@ constexpr Duration kLatencyToSpare = 200ms;
 }  // namespace
 
 // Real-time nodes would starve a tunnel or a driver that runs at ordinary priority.
-rig::CoreAssignment seat_machine(const show::Show& show, const MachineSlot& berth, std::span<const os::Core> cores) {
+rig::CoreAssignment seat_machine(const show::Show& show, const MachineSlot& slot, std::span<const os::Core> cores) {
   if (show::latencies(show).shortest >= kLatencyToSpare) {
     rig::CoreAssignment seating = rig::seat_anywhere(show, cores);
     seating.gateway = {seating.backstage, os::Priority::gateway};
     return seating;
   }
-  const show::MachineLoad load = machine_loads(show, berth.machines, berth.placement)[berth.here];
+  const show::MachineLoad load = machine_loads(show, slot.machines, slot.placement)[slot.here];
   const auto needed = static_cast<std::size_t>(std::ceil(1.5 * (load.cores - load.crossing_cores)));
   const auto wanted = static_cast<std::size_t>(std::ceil(2 * load.crossing_cores));
   const std::size_t kept = std::min(wanted, cores.size() - std::min(needed, cores.size()));
 
   std::vector<NodeId> nodes;
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
-    if (berth.holds(node)) nodes.push_back(node);
+    if (slot.holds(node)) nodes.push_back(node);
   }
   rig::CoreAssignment seating = rig::seat_together(show, nodes, cores.subspan(std::min(kept, cores.size() - 1)));
   seating.backstage.assign(cores.begin(), cores.end());
@@ -50,8 +50,8 @@ rig::CoreAssignment seat_machine(const show::Show& show, const MachineSlot& bert
 Result<std::unique_ptr<Fleet>> Fleet::join(const show::Show& show, const worlds::RunOptions& options,
                                            const rig::Settings& settings, const rig::CoreAssignment& seating,
                                            TunnelSocket socket, rig::ProcessPlant& plant) {
-  const MachineSlot& berth = *settings.berth;
-  std::unique_ptr<Fleet> fleet(new Fleet(berth, options.out));
+  const MachineSlot& slot = *settings.machine_slot;
+  std::unique_ptr<Fleet> fleet(new Fleet(slot, options.out));
   // Touching the rings can take a second, which the countdown cannot spare. Only kernel stamps must wait for the epoch.
   const auto ready = std::make_shared<std::unique_ptr<rig::Cables>>();
   if (options.stamps != physics::Stamps::kernel) *ready = plant.plug_in_gateway(std::nullopt);
@@ -59,15 +59,15 @@ Result<std::unique_ptr<Fleet>> Fleet::join(const show::Show& show, const worlds:
     if (*ready) return std::move(*ready);
     return plant.plug_in_gateway(rig::HostClocks::of(rig::RigClock(epoch, &plant.correction())));
   };
-  fleet->gateway_.emplace(show, berth, std::move(socket), plug_in, plant.correction(), seating.gateway,
+  fleet->gateway_.emplace(show, slot, std::move(socket), plug_in, plant.correction(), seating.gateway,
                           std::max(settings.switch_tick_of(show), kShortestTick));
   const Result<rig::HostTime> epoch = fleet->await_epoch(options);
   if (!epoch) return tl::unexpected(epoch.error());
   plant.count_from(*epoch);
 
   const rig::RigClock clock = plant.clock();
-  evidence::MachineLog& log = fleet->identity_ = {.machine = berth.here, .placement = berth.placement};
-  for (const show::Machine& machine : berth.machines.list) log.machines.push_back(machine.name);
+  evidence::MachineLog& log = fleet->identity_ = {.machine = slot.here, .placement = slot.placement};
+  for (const show::Machine& machine : slot.machines.list) log.machines.push_back(machine.name);
   log.joined = std::max(clock.now(), TrueTime{});
   log.began_unix = std::chrono::system_clock::now().time_since_epoch() - (clock.now() - TrueTime{});
   if (const Result<> saved = fleet->save_log(); !saved) return tl::unexpected(saved.error());
@@ -85,15 +85,15 @@ Result<rig::HostTime> Fleet::await_epoch(const worlds::RunOptions& options) cons
     }
     if (rig::host_now() < remind) continue;
     remind = rig::host_now() + kBetweenReminders;
-    print_log("corvane: {} is waiting for {}\n", berth_.machine().name, absentees(outlook));
+    print_log("corvane: {} is waiting for {}\n", slot_.machine().name, absentees(outlook));
   }
 }
 
 std::string Fleet::absentees(const Outlook& outlook) const {
   std::vector<std::string> names;
   for (MachineId id = 0; id < outlook.notes.size(); ++id) {
-    const std::string& name = berth_.machines.list[id].name;
-    if (id == berth_.here || (outlook.notes[id] && outlook.notes[id]->fingerprint == berth_.fingerprint)) continue;
+    const std::string& name = slot_.machines.list[id].name;
+    if (id == slot_.here || (outlook.notes[id] && outlook.notes[id]->fingerprint == slot_.fingerprint)) continue;
     names.push_back(outlook.notes[id] ? name + " (which was given other files or options than this one)" : name);
   }
   if (names.empty()) return "the start";

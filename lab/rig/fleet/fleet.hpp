@@ -7,7 +7,7 @@
 namespace corvane::fleet {
 
 /// Which cores its nodes may have. The rest are for the gateway, the host's network stack and the launcher.
-rig::CoreAssignment seat_machine(const show::Show& show, const MachineSlot& berth, std::span<const os::Core> cores);
+rig::CoreAssignment seat_machine(const show::Show& show, const MachineSlot& slot, std::span<const os::Core> cores);
 
 class Fleet {
  public:
@@ -16,7 +16,7 @@ class Fleet {
                                              const rig::Settings& settings, const rig::CoreAssignment& seating,
                                              TunnelSocket socket, rig::ProcessPlant& plant);
 
-  const MachineSlot& berth() const { return berth_; }
+  const MachineSlot& slot() const { return slot_; }
   Gateway& gateway() { return *gateway_; }
 
   /// Zero, unless the run had begun without this machine.
@@ -26,14 +26,14 @@ class Fleet {
   Result<> close_log();
 
  private:
-  Fleet(const MachineSlot& berth, std::filesystem::path out) : berth_(berth), out_(std::move(out)) {}
+  Fleet(const MachineSlot& slot, std::filesystem::path out) : slot_(slot), out_(std::move(out)) {}
 
   Result<rig::HostTime> await_epoch(const worlds::RunOptions& options) const;
   std::string absentees(const Outlook& outlook) const;
   Result<> save_log() const;
   void keep_evidence(const std::stop_token& stop) const;
 
-  const MachineSlot& berth_;
+  const MachineSlot& slot_;
   std::filesystem::path out_;
   evidence::MachineLog identity_;
   std::optional<Gateway> gateway_;

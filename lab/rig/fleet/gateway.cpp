@@ -29,28 +29,28 @@ constexpr PortId kNoPort = 0xffff;
 
 }  // namespace
 
-Gateway::Gateway(const show::Show& show, const MachineSlot& berth, TunnelSocket socket, PlugIn plug_in,
+Gateway::Gateway(const show::Show& show, const MachineSlot& slot, TunnelSocket socket, PlugIn plug_in,
                  rig::Correction& correction, const rig::Seat& seat, Duration tick)
     : show_(show),
-      berth_(berth),
+      slot_(slot),
       socket_(std::move(socket)),
       plug_in_(std::move(plug_in)),
       correction_(correction),
       tick_(tick),
-      crossings_(crossings_of(show, berth)),
+      crossings_(crossings_of(show, slot)),
       port_of_link_(show.links.size(), kNoPort),
-      seal_(berth.secret.empty() ? show.name : berth.secret, berth.here),
-      time_(berth.machines.list.size()),
+      seal_(slot.secret.empty() ? show.name : slot.secret, slot.here),
+      time_(slot.machines.list.size()),
       losses_(seal_.life()) {
   for (PortId port = 0; port < crossings_.size(); ++port) port_of_link_[crossings_[port].link] = port;
-  const std::vector<show::MachineLoad> loads = machine_loads(show, berth.machines, berth.placement);
+  const std::vector<show::MachineLoad> loads = machine_loads(show, slot.machines, slot.placement);
   const auto line = [&](MachineId from, MachineId to) {
-    return TunnelSpec{std::min(berth.machines.mtu - kIpAndUdpBytes, kLongestDatagram) - kEnvelopeBytes - kTagBytes,
+    return TunnelSpec{std::min(slot.machines.mtu - kIpAndUdpBytes, kLongestDatagram) - kEnvelopeBytes - kTagBytes,
                       std::max(show::latencies(show).longest, kLeastPatience), loads[from].bits_to[to] / 8, true};
   };
   for (MachineId id = 0; id < loads.size(); ++id) {
     peers_.emplace_back(
-        id, line(berth.here, id), line(id, berth.here), time_,
+        id, line(slot.here, id), line(id, slot.here), time_,
         Peer::Services{[this](const Address& to, Bytes content) {
                          socket_.send(to.care_of.value_or(to.machine), seal_.close(to, content));
                        },
@@ -134,11 +134,11 @@ bool Gateway::receive() {
   for (int count = 0; count < kMostDatagramsInATurn; ++count) {
     const std::optional<TunnelSocket::Datagram> datagram = socket_.receive();
     if (!datagram) return false;
-    if (losses_.chance(berth_.machine().loss)) continue;
+    if (losses_.chance(slot_.machine().loss)) continue;
     const std::optional<Letter> letter = seal_.open(datagram->bytes);
     if (!letter || !is_for_here(*letter)) {
       ++junk_;
-    } else if (letter->to.machine == berth_.here) {
+    } else if (letter->to.machine == slot_.here) {
       hear(*letter, own_time(datagram->arrived));
     } else {
       socket_.send(letter->to.machine, datagram->bytes);
@@ -149,8 +149,8 @@ bool Gateway::receive() {
 
 bool Gateway::is_for_here(const Letter& letter) const {
   const Address& to = letter.to;
-  return std::max({letter.from, to.machine, to.care_of.value_or(0)}) < peers_.size() && letter.from != berth_.here &&
-         (to.machine == berth_.here || to.care_of == berth_.here);
+  return std::max({letter.from, to.machine, to.care_of.value_or(0)}) < peers_.size() && letter.from != slot_.here &&
+         (to.machine == slot_.here || to.care_of == slot_.here);
 }
 
 // Each in turn, so that they share the load and one that cannot help costs only a moment.
@@ -193,7 +193,7 @@ void Gateway::send_notes(MachineTime now) {
   if (due > notes_sent_ + peers_.size()) notes_sent_ = due - peers_.size();
   for (; notes_sent_ < due; ++notes_sent_) {
     Peer& peer = peers_[notes_sent_ % peers_.size()];
-    if (peer.id() != berth_.here) peer.send_note(own_note());
+    if (peer.id() != slot_.here) peer.send_note(own_note());
   }
 }
 
@@ -203,12 +203,12 @@ void Gateway::muster(MachineTime now) {
   bool mine_to_found = true;
   for (const Peer& peer : peers_) {
     const Note* note = peer.note(now);
-    if (!note || note->fingerprint != berth_.fingerprint) continue;
+    if (!note || note->fingerprint != slot_.fingerprint) continue;
     ++present;
-    mine_to_found &= note->run == 0 && peer.id() > berth_.here;
+    mine_to_found &= note->run == 0 && peer.id() > slot_.here;
     if (run_ == 0 && note->run != 0 && time_.adopt(peer.id(), now)) run_ = note->run;
   }
-  const bool waited = now - own_time(made_) > berth_.machines.wait + kSilence;
+  const bool waited = now - own_time(made_) > slot_.machines.wait + kSilence;
   if (mine_to_found && (present == peers_.size() || (waited && 2 * present > peers_.size()))) {
     run_ = seal_.life();
     time_.begin(now, TrueTime{} - kCountdown);
@@ -243,18 +243,18 @@ void Gateway::use_letterbox(MachineTime now) {
   log_due_ = now + kBetweenLogs;
   outlook.log.paths.clear();
   for (const Peer& peer : peers_) {
-    if (peer.id() != berth_.here) outlook.log.paths.push_back(peer.log(now));
+    if (peer.id() != slot_.here) outlook.log.paths.push_back(peer.log(now));
   }
 }
 
 Note Gateway::own_note() const {
   const MachineTime now = own_time(rig::host_now());
-  return {.fingerprint = berth_.fingerprint, .run = run_, .rig_time = time_.at(now), .sent = now, .word = word_};
+  return {.fingerprint = slot_.fingerprint, .run = run_, .rig_time = time_.at(now), .sent = now, .word = word_};
 }
 
 // It begins far from zero, so that no stand-in offset can take it below.
 MachineTime Gateway::own_time(rig::HostTime host) const {
-  const show::Machine& machine = berth_.machine();
+  const show::Machine& machine = slot_.machine();
   return MachineTime{host.ns} + 48h + machine.clock_offset +
          from_seconds(seconds(host - made_) * machine.clock_error_ppm / 1e6);
 }

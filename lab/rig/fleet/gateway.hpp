@@ -28,7 +28,7 @@ class Gateway final : rig::FrameSink {
 
   /// To be made once this machine's nodes stand by. It keeps `correction`, by
   /// which rig time is ahead of the host's clock counted from the epoch. The references outlive it.
-  Gateway(const show::Show& show, const MachineSlot& berth, TunnelSocket socket, PlugIn plug_in,
+  Gateway(const show::Show& show, const MachineSlot& slot, TunnelSocket socket, PlugIn plug_in,
           rig::Correction& correction, const rig::Seat& seat, Duration tick);
 
   // These are for any thread. None makes the gateway wait.
@@ -64,7 +64,7 @@ class Gateway final : rig::FrameSink {
   MachineTime own_time(rig::HostTime host) const;
 
   const show::Show& show_;
-  const MachineSlot& berth_;
+  const MachineSlot& slot_;
   TunnelSocket socket_;
   PlugIn plug_in_;
   std::unique_ptr<rig::Cables> cables_;

@@ -28,13 +28,13 @@ struct Crossing {
 };
 
 /// In the order of their links. To the nodes' processes, the gateway is a neighbour with one port for each.
-inline std::vector<Crossing> crossings_of(const show::Show& show, const MachineSlot& berth) {
+inline std::vector<Crossing> crossings_of(const show::Show& show, const MachineSlot& slot) {
   std::vector<Crossing> crossings;
   for (LinkId id = 0; id < show.links.size(); ++id) {
     auto [near, far] = std::pair(show.links[id].upper, show.links[id].lower);
-    if (berth.holds(near.node) == berth.holds(far.node)) continue;
-    if (berth.holds(far.node)) std::swap(near, far);
-    crossings.push_back({id, near, berth.placement[far.node]});
+    if (slot.holds(near.node) == slot.holds(far.node)) continue;
+    if (slot.holds(far.node)) std::swap(near, far);
+    crossings.push_back({id, near, slot.placement[far.node]});
   }
   return crossings;
 }

@@ -2,14 +2,14 @@
 
 namespace corvane::fleet {
 
-Share::Share(const show::Show& show, const MachineSlot& berth, worlds::Plant& plant, evidence::Sink& evidence,
+Share::Share(const show::Show& show, const MachineSlot& slot, worlds::Plant& plant, evidence::Sink& evidence,
              worlds::Intercom* intercom)
-    : show_(show), berth_(berth), plant_(plant), evidence_(evidence), intercom_(intercom) {
+    : show_(show), slot_(slot), plant_(plant), evidence_(evidence), intercom_(intercom) {
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
-    if (show.nodes[node].role == show::Role::controller) offices_.push_back(berth.placement[node]);
+    if (show.nodes[node].role == show::Role::controller) offices_.push_back(slot.placement[node]);
   }
-  if (std::ranges::count(offices_, berth.here) == 0) intercom_ = nullptr;
-  has_the_crew_ = intercom_ && offices_.front() == berth.here;
+  if (std::ranges::count(offices_, slot.here) == 0) intercom_ = nullptr;
+  has_the_crew_ = intercom_ && offices_.front() == slot.here;
 }
 
 void Share::join(TrueTime now) {
@@ -29,7 +29,7 @@ void Share::join(TrueTime now) {
 
 // A life's number seeds its nonces, so a machine that returns must not use those of its last visit again.
 void Share::power_on(NodeId node, const physics::PowerUp& power_up) {
-  if (!berth_.holds(node)) return;
+  if (!slot_.holds(node)) return;
   if (!joined_) return void(missed_[node] = {power_up});
   physics::PowerUp own = power_up;
   own.life += static_cast<std::uint32_t>((*joined_ - TrueTime{}) / 1ms);
@@ -37,15 +37,15 @@ void Share::power_on(NodeId node, const physics::PowerUp& power_up) {
 }
 
 void Share::power_off(NodeId node) {
-  if (berth_.holds(node)) joined_ ? plant_.power_off(node) : void(missed_.erase(node));
+  if (slot_.holds(node)) joined_ ? plant_.power_off(node) : void(missed_.erase(node));
 }
 
 void Share::set_frozen(NodeId node, bool frozen) {
-  if (berth_.holds(node)) joined_ ? plant_.set_frozen(node, frozen) : void(missed_[node].frozen = frozen);
+  if (slot_.holds(node)) joined_ ? plant_.set_frozen(node, frozen) : void(missed_[node].frozen = frozen);
 }
 
 void Share::order(NodeId node, const physics::Order& order) {
-  if (!berth_.holds(node)) return;
+  if (!slot_.holds(node)) return;
   if (joined_) return plant_.order(node, order);
   if (!std::holds_alternative<platform::Press>(order)) missed_[node].orders.push_back(order);
 }
@@ -60,14 +60,14 @@ void Share::write(const evidence::Record& record) {
 // A link fault is made where the frames leave, so each end of a crossing cable answers for one direction.
 std::optional<evidence::Fact> Share::own_part_of(const evidence::Fact& fact) {
   if (const auto* on_node = std::get_if<evidence::NodeFaultBegan>(&fact)) {
-    if (!berth_.holds(on_node->node)) return std::nullopt;
+    if (!slot_.holds(on_node->node)) return std::nullopt;
     own_faults_.insert(on_node->id);
   } else if (const auto* ended = std::get_if<evidence::FaultEnded>(&fact)) {
     if (own_faults_.erase(ended->id) == 0) return std::nullopt;
   } else if (const auto* on_link = std::get_if<evidence::LinkFaultBegan>(&fact)) {
     const auto sends = [&](show::Direction direction) {
       return on_link->fault.direction.value_or(direction) == direction &&
-             berth_.holds(show_.links[on_link->link].from(direction).node);
+             slot_.holds(show_.links[on_link->link].from(direction).node);
     };
     const bool down = sends(show::Direction::down);
     const bool up = sends(show::Direction::up);
@@ -90,8 +90,8 @@ void Share::keep_for_joining(const evidence::Fact& fact) {
 // ---- The crew
 
 void Share::seat_crew(const std::function<bool(MachineId)>& is_there) {
-  const auto first = std::ranges::find_if(offices_, [&](MachineId id) { return id == berth_.here || is_there(id); });
-  has_the_crew_ = intercom_ && *first == berth_.here;
+  const auto first = std::ranges::find_if(offices_, [&](MachineId id) { return id == slot_.here || is_there(id); });
+  has_the_crew_ = intercom_ && *first == slot_.here;
 }
 
 void Share::send(control::Request request, std::optional<Duration> ahead, TrueTime now) {

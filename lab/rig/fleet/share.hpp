@@ -14,7 +14,7 @@ namespace corvane::fleet {
 class Share final : public worlds::Plant, public evidence::Sink, public worlds::Intercom {
  public:
   /// Everything passed outlives it.
-  Share(const show::Show& show, const MachineSlot& berth, worlds::Plant& plant, evidence::Sink& evidence,
+  Share(const show::Show& show, const MachineSlot& slot, worlds::Plant& plant, evidence::Sink& evidence,
         worlds::Intercom* intercom);
 
   /// Brings this machine's nodes, and the evidence, to where the scenario now stands.
@@ -45,7 +45,7 @@ class Share final : public worlds::Plant, public evidence::Sink, public worlds::
   void keep_for_joining(const evidence::Fact& fact);
 
   const show::Show& show_;
-  const MachineSlot& berth_;
+  const MachineSlot& slot_;
   worlds::Plant& plant_;
   evidence::Sink& evidence_;
   worlds::Intercom* intercom_;      ///< only on a controller's machine

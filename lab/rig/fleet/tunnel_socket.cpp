@@ -15,19 +15,19 @@ std::size_t buffer_bytes(const show::Machine& machine, Duration latency) {
 
 }  // namespace
 
-Result<TunnelSocket> TunnelSocket::open(const MachineSlot& berth, Duration latency) {
+Result<TunnelSocket> TunnelSocket::open(const MachineSlot& slot, Duration latency) {
   TunnelSocket made;
-  for (const show::Machine& machine : berth.machines.list) {
+  for (const show::Machine& machine : slot.machines.list) {
     const Result<wire::Endpoint> address = trunk::resolve(machine.host, machine.port);
     if (!address) return fail("{}: {} as `host`", machine.name, address.error().message);
     made.addresses_.push_back(*address);
   }
   // A machine's own name often leads to loopback, so it listens there alone only when all the others are there too.
-  wire::Endpoint own = made.addresses_[berth.here];
+  wire::Endpoint own = made.addresses_[slot.here];
   const auto on_loopback = [](wire::Endpoint it) { return it.address.bits >> 24 == 127; };
   if (!std::ranges::all_of(made.addresses_, on_loopback)) own.address = {};
 
-  auto socket = trunk::UdpSocket::open(own, buffer_bytes(berth.machine(), latency));
+  auto socket = trunk::UdpSocket::open(own, buffer_bytes(slot.machine(), latency));
   if (!socket) return tl::unexpected(socket.error());
   made.socket_ = std::move(*socket);
   return made;

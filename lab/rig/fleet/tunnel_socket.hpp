@@ -18,7 +18,7 @@ class TunnelSocket {
   };
 
   /// Looks every machine's address up, once.
-  static Result<TunnelSocket> open(const MachineSlot& berth, Duration latency);
+  static Result<TunnelSocket> open(const MachineSlot& slot, Duration latency);
 
   /// One that the host refuses is lost like any other, and counted as such by its recipient.
   void send(MachineId to, Bytes datagram) const;

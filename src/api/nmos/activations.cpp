@@ -231,7 +231,7 @@ void Connections::hand_over(const std::vector<Ticket>& due) {
   std::vector<Submission> submissions;
   for (const Ticket& ticket : due) prepare(ticket, tickets, submissions);
   if (tickets.empty()) return;
-  service_.hatch.ask(
+  service_.controller_queue.ask(
       [submissions = std::move(submissions), version = service_.version](control::ControllerApi& desk) {
         // Its names may have gone to others.
         const Reply stale{{}, Outcome::unavailable, {}, "the show has just changed; try again"};
@@ -269,7 +269,8 @@ void Connections::keep_crews_patches() {
       const std::string armed = request_for_part(ticket->request, part.outputs.first);
       const control::Request request{
           .id = armed + "-withdrawn", .who = ticket->who, .action = control::Withdraw{armed}, .has_new_id = true};
-      service_.hatch.ask([request](control::ControllerApi& desk) { return desk.submit(request); }, [](const Reply&) {});
+      service_.controller_queue.ask([request](control::ControllerApi& desk) { return desk.submit(request); },
+                                    [](const Reply&) {});
     }
   }
 }
@@ -293,13 +294,13 @@ void Connections::follow(const Ticket& ticket, const Reply& reply, Duration dead
 
 void Connections::ask_again(const Ticket& ticket, const Reply& reply, Duration deadline, Duration pause) {
   service_.server->after(pause, [=, this] {
-    service_.hatch.ask([id = reply.id](control::ControllerApi& desk) { return desk.reply(id); },
-                       [=, this](const std::optional<Reply>& now) {
-                         // The request was lost unsaved, with the lead.
-                         const Reply lost{reply.id, Outcome::unavailable};
-                         follow(ticket, now.value_or(ticket->scheduled ? lost : reply), deadline);
-                       },
-                       Urgency::follow_up);
+    service_.controller_queue.ask([id = reply.id](control::ControllerApi& desk) { return desk.reply(id); },
+                                  [=, this](const std::optional<Reply>& now) {
+                                    // The request was lost unsaved, with the lead.
+                                    const Reply lost{reply.id, Outcome::unavailable};
+                                    follow(ticket, now.value_or(ticket->scheduled ? lost : reply), deadline);
+                                  },
+                                  Urgency::follow_up);
   });
 }
 

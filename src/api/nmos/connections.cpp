@@ -24,7 +24,7 @@ bool is_cancellation(const Json& body) {
 
 Connections::Connections(Service& service, Catalogue& catalogue) : service_(service), catalogue_(catalogue) {
   // The crew may patch an output after an activation has been armed.
-  service.hatch.subscribe([this](const control::Event& event) {
+  service.controller_queue.subscribe([this](const control::Event& event) {
     has_new_leadership_ |= std::holds_alternative<control::Leadership>(event);
     const auto* reply = std::get_if<Reply>(&event);
     if (!reply || reply->id.starts_with(kRequestPrefix)) return;
@@ -40,8 +40,8 @@ void Connections::refresh(std::function<void()> then) {
 }
 
 void Connections::ask_controller() {
-  // Answers come through the hatch in order, so those who join meanwhile miss nothing that they have been told.
-  service_.hatch.ask(
+  // Answers come through the queue in order, so those who join meanwhile miss nothing that they have been told.
+  service_.controller_queue.ask(
       [known = diary_epoch_, must_read = std::exchange(has_new_leadership_, false)](control::ControllerApi& desk) {
         return std::tuple(
             desk.leadership(), desk.show_time(), StatusPoller::now(), desk.devices(),

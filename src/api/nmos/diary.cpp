@@ -36,7 +36,7 @@ void Diary::write_notes(const std::string& terminal, const Notes& notes, const T
 }
 
 void Diary::keep(const std::string& memo, const std::optional<std::string>& text, const Then& then) {
-  service_.hatch.ask(
+  service_.controller_queue.ask(
       [memo, text, epoch = epoch_](control::ControllerApi& desk) {
         if (desk.leadership().epoch == epoch) desk.keep_memo(memo, text);
         return epoch;
@@ -49,7 +49,7 @@ void Diary::keep(const std::string& memo, const std::optional<std::string>& text
 
 void Diary::await(const std::string& memo, std::uint64_t epoch, Duration deadline,
                   const std::function<void(bool)>& then) {
-  service_.hatch.ask(
+  service_.controller_queue.ask(
       [memo](control::ControllerApi& desk) { return std::pair(desk.leadership(), desk.has_saved_memo(memo)); },
       [=, this](const std::pair<control::Leadership, bool>& seen) {
         const auto& [leadership, saved] = seen;

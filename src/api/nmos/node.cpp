@@ -62,7 +62,7 @@ Node::Node(Service& service, const http::Address& address, Discovery discovery)
       registrar_(std::move(discovery)),
       catalogue_(service.show, address, [this](Kind kind, const Json& resource) { registrar_.offer(kind, resource); }),
       connections_(service, catalogue_),
-      door_(service.site()) {
+      request_filter_(service.site()) {
   add_listing("/x-nmos", Json::array({"connection/", "node/"}));
   add_listing("/x-nmos/node", Json::array({"v1.3/"}));
   add_listing("/x-nmos/connection", Json::array({"v1.1/"}));
@@ -85,14 +85,14 @@ Node::Node(Service& service, const http::Address& address, Discovery discovery)
     if (catalogue_.follow_show()) registrar_.keep_only(catalogue_);
     connections_.forget_devices();
   });
-  service.hatch.subscribe([this](const control::Event& event) {
+  service.controller_queue.subscribe([this](const control::Event& event) {
     if (const auto* now = std::get_if<control::Leadership>(&event); now && !now->leading) registrar_.lead(false);
   });
-  service.lookout.complete_survey = [this](alarms::Survey& it) {
+  service.poller.complete_survey = [this](alarms::Survey& it) {
     it.failed_activations = connections_.recent_failures();
   };
   watch();
-  service.server->start(door_);
+  service.server->start(request_filter_);
 }
 
 void Node::watch() {

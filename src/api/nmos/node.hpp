@@ -36,7 +36,7 @@ class Node {
   Catalogue catalogue_;
   Connections connections_;
   Monitors monitors_;
-  RequestFilter door_;
+  RequestFilter request_filter_;
 };
 
 }  // namespace corvane::api::nmos

@@ -97,20 +97,20 @@ Result<std::string> prefix_of(const Settings& settings) {
 }
 
 /// Where OSC comes in, and who may.
-struct Door {
+struct ParsedSettings {
   Udp::endpoint at;
   std::vector<Sender> senders;
   std::string prefix;
 };
 
-Result<Door> door_of(const Settings& settings) {
+Result<ParsedSettings> parse_settings(const Settings& settings) {
   const std::optional<Udp::endpoint> at = http::Address::parse(settings.at) ? endpoint_of(settings.at) : std::nullopt;
   if (!at) return fail("--osc {}: write ADDRESS:PORT, such as 192.168.1.10:9000", settings.at);
   const Result<std::vector<Sender>> senders = senders_in(settings.senders, *at);
   if (!senders) return tl::unexpected(senders.error());
   const Result<std::string> prefix = prefix_of(settings);
   if (!prefix) return tl::unexpected(prefix.error());
-  return Door{*at, *senders, *prefix};
+  return ParsedSettings{*at, *senders, *prefix};
 }
 
 /// Takes a time that says nothing about the passcode.
@@ -144,8 +144,11 @@ class Answer final : public http::Responder {
 /// The socket has a thread of its own. All else is done on the server's.
 class UdpGateway final : public Gateway {
  public:
-  UdpGateway(Service& service, Door door)
-      : service_(service), senders_(std::move(door.senders)), prefix_(std::move(door.prefix)), socket_(io_, door.at) {
+  UdpGateway(Service& service, ParsedSettings parsed)
+      : service_(service),
+        senders_(std::move(parsed.senders)),
+        prefix_(std::move(parsed.prefix)),
+        socket_(io_, parsed.at) {
     socket_.non_blocking(true);
     age_of_packet(socket_);
     receive();
@@ -238,7 +241,7 @@ class UdpGateway final : public Gateway {
   std::vector<Message> status() const {
     if (!service_.leadership().leading) return {};
     return {{kScene, {service_.active_scene()}},
-            {kVerdict, {std::string(name(service_.lookout.monitor().assessment().verdict))}}};
+            {kVerdict, {std::string(name(service_.poller.monitor().assessment().verdict))}}};
   }
 
   void report(const std::vector<Message>& status, const Udp::endpoint& to) {
@@ -288,14 +291,14 @@ class UdpGateway final : public Gateway {
 }  // namespace
 
 Result<> Gateway::check(const Settings& settings) {
-  return door_of(settings).map([](const Door&) {});
+  return parse_settings(settings).map([](const ParsedSettings&) {});
 }
 
 Result<std::unique_ptr<Gateway>> Gateway::open(Service& service, const Settings& settings) {
-  Result<Door> door = door_of(settings);
-  if (!door) return tl::unexpected(door.error());
+  Result<ParsedSettings> parsed = parse_settings(settings);
+  if (!parsed) return tl::unexpected(parsed.error());
   try {
-    return std::make_unique<UdpGateway>(service, std::move(*door));
+    return std::make_unique<UdpGateway>(service, std::move(*parsed));
   } catch (const boost::system::system_error& error) {
     return fail("--osc {}: {}", settings.at, error.code().message());
   }

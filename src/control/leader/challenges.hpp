@@ -1,4 +1,4 @@
-// Tells the bulletins that a node sends now from recordings of earlier ones.
+// Tells the status reports that a node sends now from recordings of earlier ones.
 #pragma once
 
 #include <map>
@@ -9,31 +9,31 @@
 
 namespace corvane::control {
 
-/// A life of a node is believed from the bulletin in which it echoes a challenge, and no challenge serves twice.
+/// A life of a node is believed from the report in which it echoes a challenge, and no challenge serves twice.
 class Challenges {
  public:
   /// `entropy` differs at each start of the controller.
   explicit Challenges(std::uint64_t entropy) : entropy_(entropy) {}
 
-  /// A bulletin with no echo is from a plant without keys, or from an earlier build, and cannot be doubted.
-  bool is_fresh(Uid node, const StatusReport& bulletin) const {
+  /// A status report with no echo is from a plant without keys, or from an earlier build, and cannot be doubted.
+  bool is_fresh(Uid node, const StatusReport& report) const {
     const Proof proof = proof_of(node);
-    if (bulletin.life == proof.life) return bulletin.sequence >= proof.sequence;
-    return !bulletin.echo || *bulletin.echo == challenge_after(proof);
+    if (report.life == proof.life) return report.sequence >= proof.sequence;
+    return !report.echo || *report.echo == challenge_after(proof);
   }
 
-  /// For a bulletin that is not fresh. Empty if its life has answered already.
-  std::optional<Order> challenge(Uid node, const StatusReport& bulletin) const {
+  /// For a status report that is not fresh. Empty if its life has answered already.
+  std::optional<Order> challenge(Uid node, const StatusReport& report) const {
     const Proof proof = proof_of(node);
-    if (bulletin.life == proof.life) return std::nullopt;
-    return Order{challenge_after(proof), Order::kChallenge, 0, bulletin.life, bulletin.sequence};
+    if (report.life == proof.life) return std::nullopt;
+    return Order{challenge_after(proof), Order::kChallenge, 0, report.life, report.sequence};
   }
 
-  /// For a fresh bulletin. True for the first of its life on that leg, whose source is where the node really is.
-  bool accept(Uid node, Leg leg, const StatusReport& bulletin) {
-    if (!bulletin.echo) return false;
+  /// For a fresh status report. True for the first of its life on that leg, whose source is where the node really is.
+  bool accept(Uid node, Leg leg, const StatusReport& report) {
+    if (!report.echo) return false;
     Proof& proof = proofs_[node];
-    if (bulletin.life != proof.life) proof = {bulletin.life, bulletin.sequence, proof.count + 1};
+    if (report.life != proof.life) proof = {report.life, report.sequence, proof.count + 1};
     return !std::exchange(proof.is_heard[leg], true);
   }
 

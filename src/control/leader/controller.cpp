@@ -194,9 +194,9 @@ void Controller::glance(NodeId device) {
 
 bool Controller::order(NodeId node, Order order) {
   for (const Notice& notice : notices(node)) {
-    if (notice.bulletin.last_order == order.id) return true;
-    order.life = notice.bulletin.life;
-    order.sequence = notice.bulletin.sequence;
+    if (notice.report.last_order == order.id) return true;
+    order.life = notice.report.life;
+    order.sequence = notice.report.sequence;
     key_server_.send(show_.member_at(node)->uid, order);
   }
   return false;

@@ -24,7 +24,7 @@ bool is_measured_adrift(const Plant& plant, const std::string& feed, const Notic
            std::ranges::any_of(plant.streams, carries_it);
   };
   return std::min(notice.age.red, notice.age.blue) < kOldestStatus &&
-         std::ranges::any_of(notice.bulletin.feeds, is_adrift);
+         std::ranges::any_of(notice.report.feeds, is_adrift);
 }
 
 Result<> check_not_taken_in(const media::Stream& foreign, const Plant& plant, const NodeStatuses& statuses,

@@ -1,4 +1,4 @@
-// The latest bulletin from each node, and when each leg last brought one.
+// The latest status report from each node, and when each leg last brought one.
 #pragma once
 
 #include <algorithm>
@@ -11,23 +11,23 @@ namespace corvane::control {
 class StatusCache {
  public:
   /// A replay is no sign of life, so it changes nothing.
-  void pin(NodeId node, Leg leg, StatusReport&& bulletin, LocalTime arrived) {
+  void pin(NodeId node, Leg leg, StatusReport&& report, LocalTime arrived) {
     Pinned& pinned = pinned_[node];
-    if (bulletin.life == pinned.former_life && bulletin.sequence < pinned.former_sequence + kSignsOfLife) return;
-    if (bulletin.life != pinned.bulletin.life) pinned = {pinned.bulletin.life, pinned.bulletin.sequence};
-    if (bulletin.sequence <= pinned.sequence[leg]) return;
-    pinned.sequence[leg] = bulletin.sequence;
+    if (report.life == pinned.former_life && report.sequence < pinned.former_sequence + kSignsOfLife) return;
+    if (report.life != pinned.report.life) pinned = {pinned.report.life, pinned.report.sequence};
+    if (report.sequence <= pinned.sequence[leg]) return;
+    pinned.sequence[leg] = report.sequence;
     pinned.heard[leg] = arrived;
-    if (bulletin.sequence <= pinned.bulletin.sequence) return;
-    keep_pictures(pinned.bulletin, bulletin);
-    pinned.bulletin = std::move(bulletin);
+    if (report.sequence <= pinned.report.sequence) return;
+    keep_pictures(pinned.report, report);
+    pinned.report = std::move(report);
   }
 
   std::vector<Notice> list(std::optional<NodeId> only, LocalTime now) const {
     std::vector<Notice> notices;
     for (const auto& [node, pinned] : pinned_) {
       if (only && node != only) continue;
-      Notice& notice = notices.emplace_back(Notice{.node = node, .bulletin = pinned.bulletin});
+      Notice& notice = notices.emplace_back(Notice{.node = node, .report = pinned.report});
       for (const Leg leg : kLegs) {
         if (pinned.heard[leg]) notice.age[leg] = now - *pinned.heard[leg];
       }
@@ -42,12 +42,12 @@ class StatusCache {
   struct Pinned {
     std::uint64_t former_life = 0;
     std::uint64_t former_sequence = 0;
-    StatusReport bulletin;
+    StatusReport report;
     PerLeg<std::uint64_t> sequence;
     PerLeg<std::optional<LocalTime>> heard;
   };
 
-  /// Only some bulletins have room for them, and whoever looks may well miss those.
+  /// Only some status reports have room for them, and whoever looks may well miss those.
   static void keep_pictures(StatusReport& earlier, StatusReport& later) {
     for (media::Reading& reading : later.readings) {
       if (reading.picture.width == 0 || !reading.picture.pixels.empty()) continue;

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kReviewInterval = 250ms;
 
-/// Another controller that has missed three bulletins does not hold up a change.
+/// Another controller that has missed three status reports does not hold up a change.
 constexpr Duration kSilence = 3 * kStatusReportInterval + 100ms;
 
 /// A node keeps its old keys for this long beside the new, so that its neighbours have time to get the new ones too.
@@ -74,29 +74,28 @@ KeyServer::Standing KeyServer::hear(Leg leg, const ControlTransport::Delivery& d
   peer.leg = leg;
   peer.heard = now;
   if (!peer.member.is_controller()) heard_in_use_ = std::max(heard_in_use_, peer.signer.generation);
-  const StatusReport* bulletin = delivery.message ? std::get_if<StatusReport>(&*delivery.message) : nullptr;
+  const StatusReport* report = delivery.message ? std::get_if<StatusReport>(&*delivery.message) : nullptr;
   const Status* status = delivery.message ? std::get_if<Status>(&*delivery.message) : nullptr;
   if (status) peer.life = status->device;
-  if (bulletin && !peer.member.is_device) peer.life = bulletin->life;
-  if (is_stale) bulletin = nullptr;
-  if (bulletin && bulletin->keys.newest != peer.reported.newest) peer.newest_since = now;
-  if (bulletin) peer.reported = bulletin->keys;
+  if (report && !peer.member.is_device) peer.life = report->life;
+  if (is_stale) report = nullptr;
+  if (report && report->keys.newest != peer.reported.newest) peer.newest_since = now;
+  if (report) peer.reported = report->keys;
 
   // The boxes remember a retirement that the store has lost.
-  if (bulletin && !peer.member.is_removed)
-    retire_before(std::min(peer.reported.retired_before, peer.signer.generation));
-  const bool may_drop = bulletin && peer.reported.newest >= oldest_accepted_ && now - peer.newest_since >= kOverlap;
+  if (report && !peer.member.is_removed) retire_before(std::min(peer.reported.retired_before, peer.signer.generation));
+  const bool may_drop = report && peer.reported.newest >= oldest_accepted_ && now - peer.newest_since >= kOverlap;
   if (peer.signer.generation < in_use_) {
     update(delivery.from, peer, {peer.signer.generation, in_use_});
   } else if (may_drop && peer.reported.oldest < oldest_accepted_) {
     update(delivery.from, peer, {peer.signer.generation, oldest_accepted_, oldest_accepted_});
-  } else if (bulletin && should_be_given_oldest(peer)) {
+  } else if (report && should_be_given_oldest(peer)) {
     update(delivery.from, peer, {peer.reported.oldest, oldest_accepted_});
   }
   if (peer.signer.generation >= oldest_accepted_) return Standing::member;
   // An update must name the life in a device's status, which goes only to the controller that last asked for one.
-  const bool is_bulletin = delivery.message && std::holds_alternative<StatusReport>(*delivery.message);
-  if (serving_ && is_bulletin && peer.member.is_device && !peer.member.is_removed)
+  const bool is_report = delivery.message && std::holds_alternative<StatusReport>(*delivery.message);
+  if (serving_ && is_report && peer.member.is_device && !peer.member.is_removed)
     transport_.send(delivery.from, Poll{}, peer.signer, leg);
   return Standing::retired;
 }

@@ -51,7 +51,7 @@ class KeyServer {
   };
 
   /// Call it for every authentic delivery, before acting on it. It sends the box whatever keys it lacks.
-  /// Of a bulletin that `is_stale`, only the life is used.
+  /// Of a status report that `is_stale`, only the life is used.
   Standing hear(Leg leg, const ControlTransport::Delivery& delivery, bool is_stale, LocalTime now);
 
   /// To a member, with the key of the box that last spoke for it; or to everyone. Returns the bytes sent on each leg.

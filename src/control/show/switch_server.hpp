@@ -1,4 +1,4 @@
-// Gives our own boundary switches their part of each version of the show. Their bulletins say which version they have.
+// Gives our own boundary switches their part of each version of the show. Their reports say which version they have.
 #pragma once
 
 #include <map>
@@ -9,7 +9,7 @@
 
 namespace corvane::control {
 
-/// A switch that sends no bulletins is another maker's, and is neither sent anything nor waited for.
+/// A switch that sends no status reports is another maker's, and is neither sent anything nor waited for.
 class SwitchServer {
  public:
   SwitchServer(const CompiledShow& show, KeyServer& sender) : show_(show), sender_(sender) {}

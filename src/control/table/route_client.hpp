@@ -71,8 +71,8 @@ class RouteClient {
   /// What its next report will say.
   Status& status() { return health_.status(); }
 
-  IncidentLog& logbook() { return health_.incidents; }
-  /// The logbook has news that should not wait for the next regular status.
+  IncidentLog& incident_log() { return health_.incidents; }
+  /// The incident log has news that should not wait for the next regular status.
   void hurry() {
     health_.hurry();
     stirred_ = true;

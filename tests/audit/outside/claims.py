@@ -4,7 +4,7 @@ import json
 
 from .clocks import LOCKED, judge_clocks, ticks
 from .crew import FINAL
-from .history import Request, effects, from_the_door, key_of
+from .history import Request, effects, recorded_requests, key_of
 from .listen import judge_listen
 from .manners import judge_last_words
 from .patch import judge_patch
@@ -99,7 +99,7 @@ def judge_the_end(run, patch, requests, record):
 
 
 def last_words(run, entries, zero):
-    """What each client was told. A word dates from when a door first gave it, since its client may ask for it late."""
+    """What each client was told. A word dates from when a controller first gave it, since its client may ask for it late."""
     given = collections.defaultdict(list)
     for life in (life for n in run.role("controller") for life in run.lives[n]):
         for t, key, order, outcome, *_ in life.said["reply"]:
@@ -115,19 +115,19 @@ def last_words(run, entries, zero):
         yield entry["body"]["id"], [(t - zero, outcome) for t, outcome in words]
 
 
-def judge_the_door(run, requests):
-    """`corvane check` knows only the door's record. It must hold what clients sent, and nothing that nobody sent."""
-    recorded = {int(request.name): request for request in from_the_door(run)}
+def judge_recorded_requests(run, requests):
+    """`corvane check` knows only the controllers' record. It must hold what clients sent, and nothing that nobody sent."""
+    recorded = {int(request.name): request for request in recorded_requests(run)}
     for request in requests:
         seen = recorded.pop(key_of(request.name), None)
         if request.order and not seen:
-            run.breaks("evidence", f"{request.name} was accepted, and no door has a record of it")
+            run.breaks("evidence", f"{request.name} was accepted, and no controller has a record of it")
         elif seen and seen.edits and request.deed == "patch":
             run.figures["requests_compared"] += 1
             if list(effects(seen.edits)) != list(effects(request.edits)):
-                run.breaks("evidence", f"{request.name} asked for {request.edits}, and the door has {seen.edits}")
+                run.breaks("evidence", f"{request.name} asked for {request.edits}, and the controller has {seen.edits}")
     for request in recorded.values():
-        run.breaks("evidence", f"a door has a request at {request.asked / S:.3f} s that no client sent")
+        run.breaks("evidence", f"a controller has a request at {request.asked / S:.3f} s that no client sent")
 
 
 def judge_trespasses(run, replies):
@@ -144,7 +144,7 @@ def judge(folder, plant):
                         store_losses=[t - zero for t in record["store_losses"]],
                         store_outages=[(begin - zero, end - zero) for begin, end in record["store_outages"]])
     judge_last_words(run, patch, dict(last_words(run, record["requests"], zero)))
-    judge_the_door(run, requests)
+    judge_recorded_requests(run, requests)
     judge_trespasses(run, record["trespasses"])
     judge_listen(run, plant)
     judge_statuses(run, clocks, record["statuses"])

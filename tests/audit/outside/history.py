@@ -44,7 +44,7 @@ def effects(edits):
                 yield (receiver, output + i, "delay"), delay, True
 
 
-def last_words_at_the_door(run):
+def recorded_last_words(run):
     """For each request, every (time, last word) that any controller gave."""
     words = collections.defaultdict(list)
     for life in (life for n in run.role("controller") for life in run.lives[n]):
@@ -53,12 +53,12 @@ def last_words_at_the_door(run):
     return words
 
 
-def from_the_door(run):
+def recorded_requests(run):
     """The scenario's crew: what it asked is in the controllers' files, and what it was told in the conductor's."""
     requests = {}
     lives = [life for n in run.role("controller") for life in run.lives[n]]
     for life in sorted(lives, key=lambda life: life.on):
-        for t, word, *f in life.door:
+        for t, word, *f in life.api_records:
             if word == "request":
                 request = requests.setdefault(f[0], Request(str(f[0]), f[1], t, f[2]))
                 request.asked, fresh = min(request.asked, t), not (request.edits or request.includes)
@@ -68,7 +68,7 @@ def from_the_door(run):
                 request.includes.append(f[0])
     replies = collections.defaultdict(list)
     for life in lives:
-        for t, word, *f in life.door:
+        for t, word, *f in life.api_records:
             if word == "reply":
                 late = {}
                 replies[f[0]].append((t, f[2], f[1], f[4], late))

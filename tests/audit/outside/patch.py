@@ -5,7 +5,7 @@ import dataclasses
 import numpy as np
 
 from .clocks import lasted, ticks
-from .history import SILENCE, effects, last_words_at_the_door
+from .history import SILENCE, effects, recorded_last_words
 from .manners import judge_last_words, judge_swaps
 from .run import AUDIO, CONTROL, MS, NEVER, S
 
@@ -257,5 +257,5 @@ def judge_patch(run, clocks, excuses, requests, **store):
     patch.judge_outputs()
     patch.judge_replies()
     judge_swaps(run, patch)
-    judge_last_words(run, patch, last_words_at_the_door(run))
+    judge_last_words(run, patch, recorded_last_words(run))
     return patch

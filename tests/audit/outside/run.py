@@ -45,7 +45,7 @@ class Life:
 
     def __init__(self, on, disk, share):
         self.on, self.off, self.seen, self.disk, self.share = on, NEVER, NEVER, disk, share
-        self.said, self.door = collections.defaultdict(list), []
+        self.said, self.api_records = collections.defaultdict(list), []
 
     def settle(self, start):
         readings = self.said["clock"] or [[self.on, start + self.on]]
@@ -169,7 +169,7 @@ class Run:
             if life:
                 life.said[word].append([t, *f])
                 if word in ("request", "edit", "include", "reply", "settled"):
-                    life.door.append([t, word, *f])
+                    life.api_records.append([t, word, *f])
         for life in own:
             if life.off == NEVER and not life.said["end"] and not share.died:
                 self.breaks("evidence", f"{self.name(n)} stops without a kill")

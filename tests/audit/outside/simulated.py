@@ -3,7 +3,7 @@ import json
 import random
 
 from .clocks import judge_clocks
-from .history import from_the_door
+from .history import recorded_requests
 from .listen import judge_listen
 from .mischief import draw_edit, draw_faults
 from .patch import judge_patch
@@ -47,6 +47,6 @@ def rehearse(show, seed, folder):
 
 def judge(folder, plant):
     run = Run(folder)
-    judge_patch(run, judge_clocks(run), judge_sound(run), from_the_door(run))
+    judge_patch(run, judge_clocks(run), judge_sound(run), recorded_requests(run))
     judge_listen(run, plant)
     return run
