@@ -63,6 +63,13 @@ bool have_other_file_labels(const std::vector<Thing>& running, const std::vector
   return std::ranges::mismatch(running, next, {}, in_file, in_file).in1 != running.end();
 }
 
+/// A feed keeps the sender that it has on a leg for which the show names none.
+bool binds_another_sender(const Stream& now, const Stream& saved) {
+  return now.feed && saved.feed && std::ranges::any_of(kLegs, [&](Leg leg) {
+           return saved.feed->senders[leg] != wire::Ipv4{} && saved.feed->senders[leg] != now.feed->senders[leg];
+         });
+}
+
 /// `next` has the positions of `running`. A stream that only gains or loses channels sounds the same on the others.
 ChangedStreams streams_with_other_sound(const Show& running, const Show& next) {
   const std::vector<show::CardInputs> before = card_inputs_of(running);
@@ -74,7 +81,7 @@ ChangedStreams streams_with_other_sound(const Show& running, const Show& next) {
     if (now.removed || saved.removed || !std::holds_alternative<media::AudioFormat>(now.media.format)) continue;
     const auto [old, other] = std::ranges::mismatch(before[each], after[each]);
     if (now.sender != saved.sender || now.wav != saved.wav || source_text(now, {}) != source_text(saved, {}) ||
-        (old != before[each].end() && other != after[each].end()))
+        binds_another_sender(now, saved) || (old != before[each].end() && other != after[each].end()))
       changed[now.media.id] = now.sender;
   }
   return changed;

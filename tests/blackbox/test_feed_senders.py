@@ -42,12 +42,12 @@ class Stage:
         assert done.returncode == code, done.stdout + done.stderr
         return done.stdout + done.stderr
 
-    def levels(self):
-        """Of the amplifier's first output: each sample's high byte, rounded."""
+    def levels(self, output=1):
+        """Of one of the amplifier's outputs: each sample's high byte, rounded."""
         data = (self.hall.folder / "amp.wav").read_bytes() if (self.hall.folder / "amp.wav").exists() else b""
         data = data[data.find(b"data") + 8:]
         frames = np.frombuffer(data[:len(data) // 24 * 24], np.uint8).reshape(-1, 24).astype(int)
-        return frames[:, 2] + (frames[:, 1] >> 7)
+        return frames[:, 3 * output - 1] + (frames[:, 3 * output - 2] >> 7)
 
     def await_sound(self, level):
         start = len(self.levels())
@@ -203,3 +203,23 @@ def test_a_sender_that_begins_again_with_the_same_numbers_and_new_sound_is_only_
         assert TRUCK in stage.levels()
         if OTHER not in stage.levels():
             raise StillOpen
+
+
+@at_paces("deadlines")
+def test_a_restore_that_binds_a_feed_to_another_sender_plays_neither_on_the_others_route(hall):
+    stage = Stage(hall)
+    stage.send(TRUCK)
+    stage.add()
+    stage.plant.patch("truck", "amp:3", outcome="acknowledged")
+    assert stage.ask("backup", hall.folder / "backup").returncode == 0
+    stage.send(OTHER)
+    assert stage.ask("route", "remove", "amp:3-4").returncode == 0
+    assert stage.ask("stream", "bind", "truck", "--red", "10.1.0.98").returncode == 0
+    hall.pace.sleep(1)
+    stage.plant.patch("truck", "amp:1", outcome="acknowledged")
+    stage.await_sound(OTHER)
+    stop(stage.plant.grandmaster)  # so that the restore's patch comes seconds after its apply
+    assert (done := stage.ask("restore", hall.folder / "backup")).returncode == 0, done.stdout + done.stderr
+    hall.pace.sleep(2)
+    assert (stage.levels() == TRUCK).sum() < RATE // 1000, "a mute's fade passes through that level"
+    assert OTHER not in stage.levels(output=3) and (stage.levels(output=3)[-RATE // 2:] == TRUCK).all()
