@@ -70,6 +70,7 @@ def test_no_turn_of_a_native_device_blocks_or_allocates(hall):
         time.sleep(1)
         hall.ip("link set dev amp-red up", "link set dev box-red up")
         plant.patch("music", "amp:3", outcome="acknowledged")
+        assert plant.ask("label", "amp:1", "Left", "--wait", hall.pace.limit(30)).returncode == 0  # an apply, which is long work
         time.sleep(3)
         plant.amp.interrupt()
         plant.box.interrupt()

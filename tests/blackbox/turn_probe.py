@@ -43,7 +43,8 @@ class Site:
         return operation != FUTEX_WAKE and (operation, value) != (FUTEX_WAIT, CONTENDED_MUTEX)
 
     def awaits_own_work(self):
-        """A controller hands a long computation to a thread, and sleeps until that ends or a mute comes."""
+        """A controller hands a long computation to a thread, and sleeps until that ends or a mute comes.
+        The probe ends the process if that thread syncs a file or sleeps."""
         return self.call == "futex" and re.match(r".*WakeEvent::sleep_until.*\n.*LongWork::run", "\n".join(self.stack)) is not None
 
     def __str__(self):

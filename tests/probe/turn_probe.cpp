@@ -200,10 +200,13 @@ bool is_taken_by_turns(const void* mutex) {
   return false;
 }
 
-/// A thread that blocks with such a mutex blocks the turn as well.
+/// True on the thread that does a controller's long work, for which its turn waits.
+[[gnu::tls_model("initial-exec")]] thread_local bool is_awaited = false;
+
+/// That thread blocks the turn when it blocks, and so does any thread that holds such a mutex.
 void may_block() {
-  if (turn_mutexes_held == 0) return;
-  std::fputs("a thread blocked while it held a mutex that turns take\n", stderr);
+  if (turn_mutexes_held == 0 && !is_awaited) return;
+  std::fputs("a thread blocked while turns waited for it, or for a mutex that it held\n", stderr);
   _exit(1);
 }
 
@@ -264,6 +267,11 @@ int fdatasync(int descriptor) {
 int fsync(int descriptor) { return may_block(), REAL(fsync)(descriptor); }
 int usleep(useconds_t span) { return may_block(), REAL(usleep)(span); }
 int nanosleep(const timespec* span, timespec* left) { return may_block(), REAL(nanosleep)(span, left); }
+
+int pthread_setname_np(pthread_t thread, const char* name) noexcept {
+  is_awaited |= std::string_view(name) == "long-work";
+  return REAL(pthread_setname_np)(thread, name);
+}
 
 int pthread_mutex_lock(pthread_mutex_t* mutex) noexcept {
   const int result = REAL(pthread_mutex_lock)(mutex);
