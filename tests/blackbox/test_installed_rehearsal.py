@@ -3,6 +3,7 @@
 import collections
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -18,6 +19,7 @@ from product import BAD_NIGHT, CLUB, PLANT_PROMISES, as_file, corvane, key_file,
 from show_edits import write_edit
 from test_listen import RIFF, Speaker, read_wav
 from test_pcap import tshark
+from test_successor_clients import is_open, should
 
 SHOW = f"""
 latency = "100ms"
@@ -216,6 +218,19 @@ def test_under_up_any_switch_can_be_killed_and_the_sound_goes_on(tmp_path):
         CONTENT.wait_for(lambda: plant.route_to("array")["played"] > played + 3000, PATIENCE_S)
         assert plant.node("stage-red")["power"] == "off" and plant.status()["failures"] == []
         assert plant.interrupt()[0] == 0
+
+
+@is_open
+def test_a_killed_launcher_leaves_no_folder_of_sockets(tmp_path):
+    with installed_plant("up", as_file(SHOW, tmp_path / "show.toml")) as plant:
+        processes = plant.processes()
+        words = Path(f"/proc/{plant.node('core-red')['process']}/cmdline").read_text().split("\0")
+        [folder] = [Path(word.removeprefix("--sockets=")) for word in words if word.startswith("--sockets=")]
+        assert folder.is_dir()
+    CONTENT.wait_for(lambda: not any(map(process_state, processes)), PATIENCE_S)
+    is_left = folder.exists()
+    shutil.rmtree(folder, ignore_errors=True)
+    should(not is_left, folder)
 
 
 def test_a_route_outlives_the_plant_on_kept_disks_with_the_keys_that_were_made_for_them(tmp_path):

@@ -1,12 +1,15 @@
 """Where a rack plays, is silent or reports otherwise than a crew would expect, though the checker allows it."""
 
 import json
+import re
+import sys
 import uuid
 
+import guests
 import pytest
 from namespaces import open_hall
 from product import as_file, rehearse
-from sound import RATE
+from sound import RATE, write_noise
 from test_limits import night, records
 from test_successor_clients import is_open, should
 from test_takes import ACKNOWLEDGED, Studio, present_sample
@@ -147,3 +150,27 @@ def test_the_reply_to_a_playback_command_does_not_call_a_sender_that_acted_late_
         reply = studio.recorder.await_that(lambda: (it := studio.ask(*stop)).returncode == ACKNOWLEDGED and it.stdout)
         parts = json.loads(reply)["receivers"]
         assert parts and all(each.get("late", True) for each in parts), reply
+
+
+SEND_LONG_PACKETS = """
+import itertools, socket, struct, time
+sender = socket.socket(2, 2)
+for count in itertools.count():
+    sender.sendto(struct.pack("!BBHII", 128, 96, count % 2**16, count * 480, 1) + bytes(6 * 480), ("239.69.0.1", 5004))
+    time.sleep(0.01)
+"""
+
+
+@is_open
+def test_a_foreign_stream_in_fragments_is_told_that_its_packets_are_too_long(hall):
+    write_noise(hall.folder / "music.wav")
+    plant = guests.Plant(hall)
+    plant.start()
+    plant.guest.start(sys.executable, "-c", SEND_LONG_PACKETS)
+    sdp = as_file(guests.sdp_by_hand("audio", "L24/48000/2", "239.69.0.1"), hall.folder / "long.sdp")
+    plant.ask("route", "add", "long", "amp:1", "--sdp", sdp, "--wait", 0)
+    plant.patch("music", "amp:3", outcome="acknowledged")
+    hall.pace.sleep(3)
+    route = json.loads(plant.ask("route", "list", "--json").stdout)["routes"][0]
+    assert (route["stream"], route["standing"]) == ("long", "pending"), route
+    should(re.search("fragment|longer than", route["reason"]), route["reason"])

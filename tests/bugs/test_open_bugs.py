@@ -98,9 +98,12 @@ def test_the_swarms_night_holds(line, tmp_path):
         raise StillOpen(complaint)
 
 
-def test_the_known_issues_name_every_open_bug():
+def test_the_known_issues_name_every_open_bug_and_no_other():
     known_issues = (REPOSITORY / "docs" / "reference" / "known-issues.md").read_text()
-    assert [case for case in [*CASES, NIGHTS.name] if f"`{case}`" not in known_issues] == []
+    last_cells = re.findall(r"^\|.*\|(.*)\|$", known_issues, re.M)
+    scripts = "".join(path.read_text() for path in (REPOSITORY / "tests" / "blackbox").glob("test_*.py"))
+    tests = re.findall(r'^@(?:is_open|pytest.mark.xfail.*StillOpen).*\n(?:@.*\n)*def (\w+)', scripts, re.M)
+    assert set(re.findall(r"`(.*?)`", "".join(last_cells))) == {*CASES, NIGHTS.name, *tests}
 
 
 def test_a_case_runs_every_disabled_test():
