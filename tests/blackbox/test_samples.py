@@ -30,7 +30,7 @@ def records_in(store):
 def numbered(schema):
     """The label, type and name of each field or enum value, by its message and number. `reserved` ones are None."""
     found = {}
-    for owner, body in re.findall(r"^(?:message|enum) (\w+) \{\n(.*?)^\}", re.sub(r"//.*", "", schema.read_text()), re.M | re.S):
+    for owner, body in re.findall(r"^(?:message|enum) (\w+) \{\n(.*?)^\}", re.sub(r"//.*", "", schema), re.M | re.S):
         found |= {(owner, number): what.split() for what, number in re.findall(r"([\w. ]+)= (\d+)", body)}
         found |= {(owner, number): None for each in re.findall(r"reserved (.*);", body) for number in re.findall(r"\d+", each)}
     return found
@@ -38,8 +38,12 @@ def numbered(schema):
 
 @pytest.mark.parametrize("recorded", SCHEMAS, ids=lambda path: f"{path.parent.name}/{path.name}")
 def test_no_field_of_a_recorded_schema_has_been_changed_or_its_number_reused(recorded):
-    present = numbered(REPOSITORY / "src" / recorded.name.replace("-", "/"))
-    for place, field in numbered(recorded).items():
+    text = (REPOSITORY / "src" / recorded.name.replace("-", "/")).read_text()
+    if (moved := "control.mapped.AddressPerLeg") in text:  # it was the show's own, and is still held to its numbers
+        message = re.search(r"^message AddressPerLeg .*?^\}", (REPOSITORY / "src/control/schema.proto").read_text(), re.M | re.S)
+        text = text.replace(moved, "AddressPerLeg") + message[0]
+    present = numbered(text)
+    for place, field in numbered(recorded.read_text()).items():
         assert present.get(place, "gone") in (field, None), place
 
 
