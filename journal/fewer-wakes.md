@@ -16,7 +16,7 @@ Bursts [were set aside twice](cheap-turns.md), since another maker's receiver ma
 | Every sender, by the latency alone | It breaks both of those. |
 | An option that `deploy` writes into each node's file | A node that is later plugged in elsewhere would keep it. |
 | The sender dates each frame as it was due, and the switch plays its queues by those dates | A trunk does not carry the dates, and a switch does not believe a date from before its last turn. |
-| **The switch says so, in the memory link's flags** | Only a machine's own switch does. It has no interface or wall socket, and its queues model no real cable, so it simply has two intervals' room more. |
+| **The switch says so, in the memory link's flags** | Only a machine's own switch does. It has no interface or wall socket, and its queues model no real cable, so it simply has more room. |
 
 The same flag runs the other way. A switch reads the latency only as it starts, so its devices tell it when an apply has shortened that, and its tick falls back to the 1 ms that it was.
 
@@ -41,3 +41,13 @@ The club on four namespaces of a busy host, at 100 ms, with `bench/machines/edit
 
 The second run had the busier host. With no edits, every lane now wakes 125 times a second, control 30, the log 12, and a switch 480. An edit still has its receiver look each millisecond.
 Narrow Stenholt was tried on the same host, before and after. Others were loading it, and neither run played, so they say nothing.
+On [twelve borrowed machines](real-machines.md#with-fewer-wakes) that plant went from 264,000 to 284,000 wakes a second to about 131,000, and from 22 cores to 14 or 15. It still missed its target there. The parts of the change were not measured apart.
+
+## What broke
+
+| Found by | Fault | Now |
+|---|---|---|
+| A test that changes the latency in mid-show | A switch went back to its long tick 600 ms before the receiver's latency grew, and a sender skipped the packets that it held when the latency shrank | Both follow the shortest latency of the last 2 s, and a held packet is not skipped |
+| Trying to break it | A hub with no device never heard of a shorter latency | Its tick stays at 1 ms |
+| The same | Two intervals' room was too little for the backlog of a switch that had stalled for 50 ms. Before the grid it was worse | A port has room for the latency, up to 100 ms and 32 MiB |
+| The same | [A patch could stay pending for ever](breaking-the-wake-grid-and-feeds.md), since the proof of both legs wanted packets at most 4 ms apart | It allows for bursts |

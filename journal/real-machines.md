@@ -108,4 +108,56 @@ The probe shares that load, so it does not show that the hosts would stall so wi
 **Declared beforehand.** The same night as B: 100 ms, no `grace`, ten minutes, the same five faults, and the probe beside it. No machine is swapped for being slow.
 Short trials without faults come first, on the same machines: the build before and after, ordinary and real-time priorities, and one lane or two. The night uses whichever had the fewest gaps.
 
+**The trials.** Each is one run at 100 ms, in this order, with 20 or 28 s counted. The row allows about 170 gaps a second. Wakes are those of our own threads.
+
+| | Gaps a second | Thousands of wakes a second | Cores: ours; stolen |
+|---|---|---|---|
+| Before | 1,400 | 284 | 22.2; 24.9 |
+| After | 9,200 | 130 | 15.0; 23.1 |
+| After, in real time | 94,000 | | |
+| After, with two lanes | 32,000 | | |
+| After, with both | 97,000 | | |
+| After, kept to 3 cores | 16,000 | | |
+| Before | 2,200 | 264 | 22.9; 28.2 |
+| After | 1,300 | 133 | 14.2; 13.3 |
+| After, kept to 4 cores | 1,500 | | |
+| After, kept to 3 cores | 180 | | |
+| Before | 9,500 | 275 | 22.2; 26.3 |
+
+The change halves the wakes and the interrupts, and saves a third of the cores. **It makes no difference to the gaps that these trials could show**: one setting differs from itself by up to ninety times, as the hosts' other work comes and goes.
+Real time is still worse, since paths then stalled for up to 2.6 s. No setting was best, so the night ran as B had, with `--crowded` and one lane, but without B's loops.
+
 **A further question,** after that night had missed: what is the lowest latency that holds? The same night runs at 250 ms, with no `grace`, on fresh machines. A third follows, lower if that holds and higher if not.
+
+| Ten minutes, with all five faults | Night D: 100 ms | Night E: 250 ms | Night F: 400 ms |
+|---|---|---|---|
+| Crew's seed | 4006243066 | 1442232643 | 3820836976 |
+| **Owed packets played**, of about 1,111 million | **99.545%**: 5,048,957 missed | **99.957%**: 477,644 missed | **all** |
+| Wrong samples; gaps not reported | 0; 0 | 0; 0 | 0; 0 |
+| Edits acknowledged; unanswered | 2,907; 0 | 2,910; 0 | 2,913; 0 |
+| Acknowledged tables that met a restart: kept; lost; not judged | 280; 0; 29 | 134; 0; 13 | 137; 0; 9 |
+| An edit's answer, ms: median / slowest 1% | 161 / 11,400 | 193 / 10,400 | 126 / 9,400 |
+| Clocks' own bounds, ms: median / 99% / widest | 1.1 / 4.1 / 30 | 1.2 / 4.7 / 48 | 1.0 / 2.4 / 7.3 |
+| Ready, ms: median / 99% / 99.99% | 16 / 67 / over 100 | 15 / 81 / 243 | 15 / 33 / 165 |
+| The probe, away from the faults: worst path; worst core | 1,142 ms; 124 ms | 910 ms; 132 ms | 189 ms; 142 ms |
+| Of those 495 s, the ones in which it saw a path over 100 ms late; over 200 | 117; 11 | 90; 15 | 13; 0 |
+| Cores: nodes and controller; switches; stolen | 12.6; 4.0; 17.8 | 12.0; 4.1; 10.6 | 10.7; 3.3; 10.0 |
+| Threads that waited for a core, on average | 73 | 76 | 50 |
+
+Each night had machines of its own, and ran once. F had the calmest by far, so it does not show that 400 ms would have held on D's or E's, whose paths stalled for longer than that once and twice.
+F's build was later, and had the larger buffers. None had the mend for [patches that stayed pending](breaking-the-wake-grid-and-feeds.md), though none was left so. Evidence stops a few seconds before a power cut, and 15 s before the machine was destroyed, so those seconds are not counted.
+
+**The row is missed again,** so an MTU of 1,500 and ten sites were not tried, and the overlays and the fleet stay. The lowest latency that has held is 400 ms, now with no `grace`.
+
+**The measured reason.** In D and E some path was over 100 ms late in about a fifth of all seconds, by a probe at the highest priority. Both colours cross one tunnel and end on one machine, so the merge cannot help.
+In night D, 93% of the gaps away from the faults fell within 2 s of such a second, and all the rest within 2 s of one over 50 ms. In E, 99.9% did, and 79% within 2 s of one over 200 ms.
+At the worst, a host withheld over 6 of a machine's 8 cores while the machine wanted under 2.
+
+**Is it our load?** Partly. On D's machines, just after the night, the probe alone saw 98 ms at worst in 45 s. Beside two loops that never sleep, which take about as much as the plant does, it saw 91 ms in 90 s, and the hosts withheld 6.4 cores in all.
+So these hosts use up nearly all of 100 ms with none of our code running. But the plant, which wakes every core 125 times a second and sends 1.6 Gb/s through the tunnels, makes them worse.
+
+**Wrong guess.** That the wakes were the cause. Halving them took the misses from 0.88% to 0.45%, which is within what one set of machines differs from the next. A woken core waits for its host however many threads it was woken for.
+Left to try are a machine's nodes as threads of one process on two or three cores, and hosts that are not shared.
+
+**Clocks after the pause.** No night raised "Uncertain time". In E the paused machine's clocks raised "Wrong time", which had gone 12 s after the pause. In F they raised it 40 s after the pause, for about 15 s, while the probe saw that machine's paths 30 to 50 ms late and their bounds were about 2 ms.
+Their estimates had probably wandered by half of the bound, which is the alarm's limit. That was not traced further.

@@ -43,6 +43,7 @@ A trunk's key is derived from the show's secret and both ends' names. With only 
 
 With ChaCha alone a frame of 1,200 bytes cost 6.3 to 7.7 µs at both ends together, against VXLAN's 8.9. So the ends now choose AES where both have it, and on a less busy day it cost 3.5 to 4.0 against 7.1.
 A quarter of VXLAN's cost is 2.2 µs, and libsodium's AES alone takes 1.6 of those, so that target is out of reach for long frames. The rest is mostly the kernel's two copies.
+A later trial on a busy EPYC gave 0.37 of VXLAN's cost for 1,200 bytes, 0.28 with runs passed whole, and 0.13 for 200 bytes. VXLAN lost over a fifth of its frames there. With libsodium 1.0.22 the figures were the same.
 Batches of 32 kB would make longer runs for GSO, but one lost datagram would then hold up four times as many frames. That was not tried.
 
 ## Repair
