@@ -86,14 +86,16 @@ class Planner {
     std::vector<os::Core> for_controllers{has_own ? take(1).front() : launcher.front()};
     if (has_own) loads_[for_controllers.front()] = std::numeric_limits<double>::infinity();
     plan_.writers = plan_.services = plan_.ordinary;
+    // A plant that is starting needs every core, or its last devices come up too late.
+    plan_.booting.assign(cores.begin(), cores.end());
     if (has_own && cores.size() >= kFewestCoresToSpareMore) set_aside(take(kCoresForWriters), for_controllers.front());
     if (!has_own) for_controllers.insert(for_controllers.end(), cores.begin(), cores.end());
-    plan_.booting.assign(cores.begin(), cores.end());
+    for_hosts_.assign(cores.begin(), cores.end());
     plan_.background = plan_.booting;
     for (NodeId node = 0; node < show_.nodes.size(); ++node) {
       const show::Role role = show_.nodes[node].role;
       if (role == show::Role::network_switch) continue;
-      plan_.places[node].cores = role == show::Role::controller ? for_controllers : plan_.booting;
+      plan_.places[node].cores = role == show::Role::controller ? for_controllers : for_hosts_;
     }
   }
 
@@ -111,7 +113,7 @@ class Planner {
       CorePlan::Place& place = plan_.places[node];
       place.cores = {cores[take_lightest(cores, loads[node])]};
       // A standby seldom wakes, and then the kernel finds it an idle core.
-      place.standby = plan_.booting;
+      place.standby = for_hosts_;
       std::erase(place.standby, place.cores.front());
       // What a standby reads, its first lane must read again. On full cores that would leave less for every first lane.
       const bool reads_little = place.priority == kSendersPriority;
@@ -160,6 +162,7 @@ class Planner {
   const show::Show& show_;
   CorePlan& plan_;
   std::vector<double> frames_;
+  std::vector<os::Core> for_hosts_;
   std::map<os::Core, double> loads_;
 };
 

@@ -130,6 +130,7 @@ TEST_F(Stenholt, TheControllersApiAndStoreWaitBehindNoDevice) {
 TEST_F(Stenholt, NoLaneSharesACoreWithTheThreadsThatWriteDisksAndLogs) {
   const CorePlan plan = plan_cores(show_, groups_for("quiet.toml"), cores(32), true);
   ASSERT_FALSE(plan.writers.empty());
+  EXPECT_EQ(std::ranges::count(plan.booting, plan.writers.back()), 1) << "but hosts boot there too";
   for (const CorePlan::Place& place : plan.places) {
     for (const auto* used : {&place.cores, &place.standby})
       EXPECT_EQ(std::ranges::find_first_of(*used, plan.writers), used->end());
