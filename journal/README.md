@@ -101,6 +101,7 @@ Each bug has a page in [bugs/](bugs/README.md). [detailed-rules/](detailed-rules
 | [installed-rehearsal](installed-rehearsal.md) | The installed nodes on our switch, with the rig's stand-ins. Booting 600 racks on one machine was the first bottleneck. |
 | [where-the-time-goes](where-the-time-goes.md) | The installed festival by phase, stage, thread and core, beside its limit. |
 | [installed-tail](installed-tail.md) | Who was late in the installed festival, and the priorities, places and wake-ups that were changed. Longer rests lost. |
+| [overload](overload.md) | An overload lasted because the launcher moved busy switches onto one core. A storm of gaps is told in a few incidents. The last runs of the festival. |
 | [native-rehearsal](native-rehearsal.md) | Frames stay in the kernel until a fault diverts them to the rig's own fault code. It found joins that were never repeated. |
 | [packet-tags](packet-tags.md) | SipHash in a pair of CSRCs, which others step over, in every packet of a plant with keys. |
 | [feeds-from-another-clock](feeds-from-another-clock.md) | One device resamples such a feed, by a line under its packets' arrivals, and sends it on as an ordinary stream. |
