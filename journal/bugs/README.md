@@ -192,6 +192,7 @@ The [known issues](../../docs/reference/known-issues.md) are those that are open
 | [bug-armed-backup-fails-whole-when-narrowed](bug-armed-backup-fails-whole-when-narrowed.md) | An armed backup failed on all its outputs once its stream was narrowed |
 | [bug-armed-delay-beside-another-edit-cuts-the-old-route](bug-armed-delay-beside-another-edit-cuts-the-old-route.md) | An armed delay cut the route under a swap if its request had another edit |
 | [bug-armed-edit-ignores-its-if-version](bug-armed-edit-ignores-its-if-version.md) | An armed edit with `if_version` overwrote a later patch |
+| [bug-armed-setting-of-a-removed-output](bug-armed-setting-of-a-removed-output.md) | An armed change was acknowledged though a version had removed an output that it was to set |
 | [bug-away-for-three-key-changes](bug-away-for-three-key-changes.md) | A box that was away for three changes of keys had no time |
 | [bug-backup-deposed-a-leader-on-software-stamps](bug-backup-deposed-a-leader-on-software-stamps.md) | On software stamps the backup deposed a healthy leader |
 | [bug-backup-forgot-whose-label](bug-backup-forgot-whose-label.md) | A backup forgot that a label was the crew's |

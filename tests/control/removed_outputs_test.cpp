@@ -37,5 +37,23 @@ TEST_F(ARemovedOutput, KeepsAMuteThatWaitsItsTurn) {
   EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
 }
 
+TEST_F(ARemovedOutput, SupersedesAnArmedChangeThatWasToSetItAmongOthers) {
+  Request armed = request(Patch{.settings = {{rack(0), 2, 4, Setting::gain, -600}}});
+  armed.at = model.show_time() + 3s;
+  const Reply reply = ask(armed, 1s);
+  ASSERT_EQ(reply.outcome, Outcome::pending);
+  apply();
+  EXPECT_EQ(outcome_after(3s, reply), Outcome::superseded);
+  EXPECT_EQ(model.node(0).settings[3][Setting::gain], -600);
+}
+
+TEST_F(ARemovedOutput, LeavesAnArmedChangeOfOtherOutputsAlone) {
+  Request armed = request(Patch{.settings = {{rack(0), 2, 2, Setting::gain, -600}}});
+  armed.at = model.show_time() + 3s;
+  const Reply reply = ask(armed, 1s);
+  apply();
+  EXPECT_EQ(outcome_after(3s, reply), Outcome::acknowledged);
+}
+
 }  // namespace
 }  // namespace corvane::control::test

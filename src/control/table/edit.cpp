@@ -130,7 +130,7 @@ EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs) {
       return allowed.map([&] { return its; });
     });
     if (result.trouble.empty() && (!span || (edit.has_cut_to() && !is_backup_edit(edit))))
-      result.trouble = span ? "an edit of the show took away some of what it was to play" : span.error().message;
+      result.trouble = span ? "an edit of the show took away some of what it was to play or set" : span.error().message;
     if (!span) continue;
     if (is_backup_edit(edit)) {
       const Result<> done = run_backup_edit(edit, *span, table, outputs, result.set);

@@ -100,8 +100,11 @@ class Remains {
         cut_to(edit, end);
       if (count == 0) route.clear_stream();
     }
-    if (route.output() < show_.outputs() && route.count() != kAllOutputs.count)
-      route.set_count(std::min(route.count(), show_.outputs() - route.output()));
+    if (route.output() < show_.outputs() && route.count() != kAllOutputs.count) {
+      const std::uint32_t left = show_.outputs() - route.output();
+      if (edit.verb() == proto::Edit::SET && route.count() > left) cut_to(edit, left);
+      route.set_count(std::min(route.count(), left));
+    }
     if (edit.verb() != proto::Edit::BACKUP) return;
     if (narrowed_.contains(route.stream())) {
       note_former_width(edit, narrowed_.at(route.stream()));
