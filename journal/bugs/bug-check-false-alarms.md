@@ -10,6 +10,8 @@
 | On a real show, true reports of a stalled JACK server were "played, and a gap was reported" | The card lost packets after their hand-over | An `overrun` counts as missed | `test_packets_that_a_stalled_card_lost_...`, and `invent_a_gap` for any other cause |
 | A receiver fired a cue whose withdrawal named it as late: "a route that nobody asked for" | After a lost store, a retry of the withdrawal named nobody, and the stricter word counted | A retry of an acknowledged withdrawal adds nothing | `test_only_the_first_acknowledgement_of_a_withdrawal_...`: a first word that names nobody |
 | An edit split a route just before an armed removal, and the rest played on (`--copies --keys --armed` 88100018, 88100066) | A cue is listed 0.5 s early, so it always met the whole route | It may also meet a route that was added before its turn | `test_an_armed_removal_leaves_the_rest_of_its_route_...`: a split after its time |
+| A feed's route "never played" (night 810000065) | The guest that sends the feed was off. This rule looked only at the path from the converter, though gaps were already excused as `lost-feed` | The 3 s do not run while the feed is lost | `TheChecker.OwesNoSoundFromAFeedWhoseSenderIsNeverOn`, and `CatchesAFeedThatArrivesAndNeverPlays` |
+| An output "was not muted, unlike its table" (night 810000499) | A muted rack was removed and added again, which makes a new node. It lost its controller before it had a table, and played that version's routes. The checker allowed those, but owed the removed node's mute | While it may play those routes it may have no settings, but only if a version since its last table lacked the node | `test_that_node_has_no_level_while_it_waits_for_its_first_table`: a gain that nobody asked for |
 
 **Cost.** None.
 

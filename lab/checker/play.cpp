@@ -2,6 +2,7 @@
 
 #include "base/overloaded.hpp"
 #include "checker/ack.hpp"
+#include "checker/feed_outages.hpp"
 #include "checker/final_outcome_check.hpp"
 #include "checker/limits.hpp"
 #include "checker/outages.hpp"
@@ -296,6 +297,7 @@ void PlayJudge::judge_silent_routes() {
     // The crew may take a route away before the plant has ever had a time, or before its sender has had the stream.
     Spans unready = with_other_ids(context_, stream, sender, route.receiver);
     unready += withheld_[route.receiver];
+    if (context_.show.streams[stream].feed) unready += feed_outages(context_, stream, sender);
     if (until < context_.history.end()) {
       unready += racks_.at(route.receiver).without_time;
       if (racks_.contains(sender)) unready += racks_.at(sender).without_time;

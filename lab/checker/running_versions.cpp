@@ -452,6 +452,7 @@ bool has_a_new_uid(const CheckContext& context, NodeId cables, NodeId place, Ver
   };
   return uid_under(earlier) != 0 && uid_under(later) != 0 && uid_under(earlier) != uid_under(later) &&
          (is_born_again(context, earlier, later, {false, place}) ||
+          !context.versions.at(context.lineage.show_of(earlier)).nodes.contains(place) ||
           std::ranges::any_of(context.requests.applies(), restores_it));
 }
 

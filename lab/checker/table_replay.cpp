@@ -179,8 +179,14 @@ class Replay {
     AllowedRoutes routes;
     for (const Feed& feed : context_.versions.at(run.show).patch_of(tenure.device).feeds)
       routes.put(context_.versions.original_of(feed));
-    if (const TrueTime from = now_ + kTableWait - kSwitchOver; from < until)
-      beside_tenures_[tenure.cables].push_back({between(from, sound_.switched(tenure.cables, until)), routes});
+    const TrueTime from = now_ + kTableWait - kSwitchOver;
+    if (from >= until) return;
+    const Span time = between(from, sound_.switched(tenure.cables, until));
+    beside_tenures_[tenure.cables].push_back({time, routes});
+    // No file has settings, and those of a node that was removed went with it.
+    if (!context_.versions.at(tenure.owed->show).nodes.contains(tenure.device) ||
+        was_removed(tenure, tenure.owed->version, run.version))
+      racks_.at(tenure.cables).settings.emplace_back(time, SettingsByOutput{});
   }
 
   /// Even if both its copies were lost, a table must take in the show that its box runs.
@@ -228,8 +234,13 @@ class Replay {
 
   /// The store keeps no table of a node that has been removed, so only its own box can bring its settings back.
   bool is_added_again(const Tenure& tenure, evidence::VersionId earlier, evidence::VersionId version) const {
+    return has_a_new_uid(context_, tenure.cables, tenure.device, earlier, version) ||
+           was_removed(tenure, earlier, version);
+  }
+
+  /// Whether a version between the two lacks the node.
+  bool was_removed(const Tenure& tenure, evidence::VersionId earlier, evidence::VersionId version) const {
     const Lineage& lineage = context_.lineage;
-    if (has_a_new_uid(context_, tenure.cables, tenure.device, earlier, version)) return true;
     return std::ranges::any_of(context_.requests.applies(), [&](const Request* it) {
       return it->version != version && lineage.includes(version, it->version) &&
              !lineage.includes(earlier, it->version) &&

@@ -24,6 +24,16 @@ def test_that_node_may_not_keep_the_level_of_the_one_that_was_removed(tmp_path):
     assert_caught(forged, "was at -20 dB")
 
 
+def test_that_node_has_no_level_while_it_waits_for_its_first_table(tmp_path):
+    events = [mute(3, "true"), *ADDED_AGAIN]
+    placed = night(tmp_path / "first", *events, **FILES).find("amp", "place", 7)[-1][0]
+    cut = f'{{ at = "{placed}ns", for = "4s", do = "cut", node = "amp", traffic = "control" }}'
+    forged = night(tmp_path / "second", *events, cut, **FILES)
+    [started] = forged.find("amp", "started", 7, 11)
+    forged.add("amp", started[0] + SECOND // 2, "level", 0, 0, -2000, 0, started[-1] + 24_000, 480)
+    assert_caught(forged, "was at -20 dB")
+
+
 @pytest.mark.parametrize("lost_at", [3, 6])
 def test_a_lost_disk_lets_no_mute_outlast_its_unmute(tmp_path, lost_at):
     forged = night(tmp_path, mute(5, "true"), off(lost_at, 0.5, "amp", ', disk = "empty"'), mute(10, "false"))

@@ -90,6 +90,23 @@ TEST(TheChecker, ExcusesAFeedThatNobodySends) {
   EXPECT_TRUE(night.report().excused.contains("lost-feed"));
 }
 
+TEST(TheChecker, OwesNoSoundFromAFeedWhoseSenderIsNeverOn) {
+  const Rehearsal night(plant("239.61.0.1", "239.62.0.1"), R"(
+duration = "6s"
+event = [{ at = "0s", do = "power-off", node = "truck" }]
+)");
+  EXPECT_TRUE(night.holds());
+}
+
+TEST(TheChecker, CatchesAFeedThatArrivesAndNeverPlays) {
+  const Rehearsal night(plant("239.61.0.1", "239.62.0.1"), R"(
+duration = "8s"
+event = [{ at = "0s", do = "power-off", node = "gm" }, { at = "0s", for = "2s", do = "power-off", node = "truck" }]
+)");
+  ASSERT_FALSE(night.report()[Promise::play].first.empty());
+  EXPECT_TRUE(night.report()[Promise::play].first.front().what.starts_with("never played"));
+}
+
 TEST(TheChecker, HearsASlipASwapOrSilenceInAFeedsTones) {
   std::vector<std::uint8_t> sound(50 * 6);
   for (std::int64_t first = 0; first < 48; ++first) {
