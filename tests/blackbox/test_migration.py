@@ -57,7 +57,7 @@ def scene_of(api):
 
 @pytest.mark.parametrize("lost", ["nothing", "store", "disks"])
 @pytest.mark.parametrize("archive", ["format-3/plant-sqlite.tar.xz", "format-3/plant-etcd.tar.xz", "format-4/plant-sqlite.tar.xz",
-                                     "before-0.2.0/plant-sqlite.tar.xz", "before-0.2.0/plant-etcd.tar.xz"])
+                                     "format-4/plant-etcd.tar.xz", "before-0.2.0/plant-sqlite.tar.xz", "before-0.2.0/plant-etcd.tar.xz"])
 def test_routes_scenes_cues_and_receipts_all_come_back(tmp_path, archive, lost):
     with plant_from(tmp_path, archive, lost) as (plant, api, _):
         # Only the store had the request that was waiting.
