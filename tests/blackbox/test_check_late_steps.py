@@ -10,7 +10,7 @@ from test_check_rare_nights import WITHOUT_AMP
 from test_check_requests import SHOW, add, end_as, forget_requests, id_at, night, off
 from test_check_restores import crew
 from test_check_steps import UNASKED, assert_caught
-from test_check_versions import APPLY, WITH_GUEST
+from test_check_versions import APPLY, CLICK, WITH_GUEST
 
 AWAY = crew(3, "cut", ', for = "7s", node = "amp", traffic = "control"')
 
@@ -192,3 +192,20 @@ def test_only_the_old_route_whose_stream_was_removed_may_be_silent_under_a_waiti
     [removed, replaced] = forged.find("amp", "stopped")
     replaced[0], replaced[3] = removed[0], removed[3]
     assert_caught(forged, "amp output 1 (mix): fell silent with no route")
+
+
+@pytest.mark.parametrize("asks_for", ["the removed stream", "another"])
+def test_an_emptied_store_may_take_a_later_version_for_a_fork_only_if_it_has_been_asked_for(tmp_path, asks_for):
+    show = SHOW.replace('{ name = "desk", kind = "console",', '{ name = "desk", keeper = false, kind = "console",').replace(
+        '{ name = ["amp", "wedge"], kind', '{ name = "amp", keeper = false, kind = "amplifier", switch = "core", outputs = 2 }, { name = "wedge", kind')
+    less = show.replace(CLICK, "").replace('to = ["amp", "wedge"]', 'to = "wedge"')
+    events = [crew(2, "cut", ', for = "4.5s", node = ["desk", "amp"], traffic = "control"'), APPLY % (3, "less"), APPLY % (5.5, "renamed"),
+              crew(6, "cut", ', for = "3s", node = ["gm", "wedge"], traffic = "control"'), off(6, 0.1, "control", EMPTY),
+              add(8.5, "click").replace("output = 1", "output = 2")]
+    forged = night(tmp_path, *events, show=show, less=less, renamed=less.replace('"dj", from', '"disco", was = "dj", from'))
+    if asks_for == "the removed stream":
+        return forged.check().assert_holds("play", "ack")
+    [edit] = forged.find("control", "edit")
+    edit[6] = 0
+    forged.find("control", "named")[0][3] = 0
+    assert_caught(forged, "amp output 1 (mix): ran a route that " + UNASKED)
