@@ -261,3 +261,5 @@ add_test(NAME TheSwarmFound.AnEmptiedStoreAsksBeforeItFetchesAVersionThatUndoesI
          COMMAND swarm --edits --stores --splits --copies --forks --ranges --keys --armed --asymmetry --sick-leaders --outputs --feeds --first 800000055 --seeds 1)
 add_test(NAME TheSwarmFound.ALatencyRisesAndFallsAgainOnOneStamp
          COMMAND swarm --edits --copies --ranges --backups --latency --keys --asymmetry --sick-leaders --feeds --first 800000058 --seeds 1)
+add_test(NAME TheSwarmFound.ASenderRenumbersWhileItSendsAPictureAndThenRestarts
+         COMMAND swarm --ranges --armed --outputs --restores --first 790001530 --seeds 1)

@@ -92,7 +92,10 @@ void OutputJudge::judge_place(const OutputKey& key, const Sound& sound, Duration
   if (media::is_foreign(sound.stream)) return;
   const NodeId sender = context_.sender_at(sound.stream, start_of(sound.time));
   const TrueTime captured = start_of(sound.time) - context_.show.latency;
-  const TrueTime margins[] = {captured - kLongestPause, captured, start_of(sound.time),
+  // A picture is sent until its deadline, by when its sender may have renumbered.
+  const TrueTime deadline =
+      captured + length_of(media::Cadence(context_.format_of(sound.stream)).playout_offset(context_.show.latency));
+  const TrueTime margins[] = {captured - kLongestPause, captured, start_of(sound.time), deadline,
                               start_of(sound.time) + kLongestPause};
   bool right = false;
   for (const TrueTime sent : margins) {
