@@ -216,7 +216,7 @@ Each bug has a page in [bugs/](bugs/README.md). [detailed-rules/](detailed-rules
 | [saved-fixes](saved-fixes.md) | Taking the fixes out of work that failed CI |
 | [costs-of-the-fixes](costs-of-the-fixes.md) | What the fixes after `f7a7247f` cost |
 | [exemptions](exemptions.md) | Everything that the checker excuses has a name and a count |
-| [test-review-4](test-review-4.md), [5](test-review-5.md), [6](test-review-6.md), [7](test-review-7.md), [8](test-review-8.md), [9](test-review-9.md), [10](test-review-10.md), [11](test-review-11.md), [12](test-review-12.md), [13](test-review-13.md), [14](test-review-14.md) | More reviews of changed tests |
+| [test-review-4](test-review-4.md), [5](test-review-5.md), [6](test-review-6.md), [7](test-review-7.md), [8](test-review-8.md), [9](test-review-9.md), [10](test-review-10.md), [11](test-review-11.md), [12](test-review-12.md), [13](test-review-13.md), [14](test-review-14.md), [15](test-review-15.md) | More reviews of changed tests |
 | [narrowing-the-checker](narrowing-the-checker.md) | Allowances that were too wide, and whose fault the last rare nights were |
 | [security-limits-tried](security-limits-tried.md) | The stated limits of security, run against the promises |
 | [mixed-nights](mixed-nights.md), [traced](mixed-nights-traced.md) | Random nights with all features combined, and the cause of each failure |
