@@ -141,9 +141,9 @@ void Model::Node::power_on() {
   const Plant& plant = model_.plant_;
   const std::optional<RealShow>& real = model_.real_;
   if (id < plant.devices.size()) {
-    std::optional<NodeSettings> settings = real ? real->boxes[id] : settings_of(plant, id);
-    if (real && !real->boxes_have_files) settings.reset();
-    box.emplace(ShowClientSettings{key_store.ring().box, false, settings}, model_.random_.next(), box_outlet_);
+    std::optional<NodeSettings> own_file = real ? real->boxes[id] : settings_of(plant, id);
+    if (real && !real->boxes_have_files) own_file.reset();
+    box.emplace(ShowClientSettings{key_store.ring().box, false, own_file}, model_.random_.next(), box_outlet_);
     box->set_controllers(model_.controllers_);
     start_agent();
     return;
