@@ -35,4 +35,4 @@ The client and the API's thread had ordinary priority, and added up to 98 ms and
 ## What is left
 
 The controller's thread still indexes the new plant, writes the register, and reviews every box while an apply is pending. The laboratory's evidence also reads each version there.
-All of that is in proportion to the plant, though far smaller. The sim, the rig and lockstep have no second thread, so the swarm does not try this path: `large_requests_test.cpp` does.
+All of that is in proportion to the plant, though far smaller. The sim, the rig and lockstep have no second thread, so the swarm tries only [the order of events](one-build-sweep.md), as `large_requests_test.cpp` does.
