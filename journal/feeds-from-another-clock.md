@@ -65,6 +65,8 @@ So one show has no error, and only its feed is asked for the right rate. The oth
 
 In that hour the host stalled once for everything, and the shows' own streams broke too. Three more times only a feed broke, for up to 4 s.
 A bench test shows the likely cause: a sender that stalled and caught up slowly was taken for a new run, and its late packets misled the fit. Now such windows are ignored while they gain 5 ms a second.
-The hour has not been run since, so **the installed hour has never passed**, and it is not known how much of the poor SINAD and range this explains.
+**The second installed hour** had the bound sender and the slips mended, on 32 cores under a mean load of 125. It had no click in the hour. The delay kept within 0.33 and 0.38 ms, the arrays within 0.12 and 0.29 samples, and the sine 102.7 dB above its noise.
+The test itself did not pass, because it could not end: the eight-channel recordings went on in a second file after 3,472 s, and it read only the first. So those two were judged for 3,472 s, and the other two arrays for 4,999.
+We then stopped one array for 12 s, to make the test print its figures, and that stop is the only click that it lists. The test now follows a recording into its next file, and has not been run for an hour since.
 
 Also not done: 2,000 nights (there were 290, with the two finds above), and a measurement of a show with no feed, beyond `test_turn_work.py`.

@@ -40,22 +40,33 @@ class Recording:
     def __init__(self, stem, hertz, silent=0):
         self.wav, self.csv, self.hertz = stem.with_suffix(".wav"), stem.with_suffix(".csv"), np.array(hertz)
         self.channels, self.next, self.tail = len(hertz) + silent, 0, None
+        self.stem, self.part, self.taken, self.block = stem, 1, 0, b""
         self.middles, self.phases, self.sinad_db, self.clicks = [], [], [], []
 
     def measure(self):
         """What has been written since the last call. Its room on the disk is then given back."""
-        if not self.wav.exists():
-            return
-        frame = 3 * self.channels
+        while self.wav.exists():
+            later = self.stem.with_suffix(f".{self.part + 1}.wav")  # a WAV file cannot count past 4 GiB
+            is_whole = later.exists()
+            self.measure_file()
+            if not is_whole:
+                return
+            self.wav, self.part, self.taken = later, self.part + 1, 0
+
+    def measure_file(self):
+        size = BLOCK * 3 * self.channels
         with self.wav.open("rb") as file:
             start = file.read(200).find(b"data") + 8
-            file.seek(start + self.next * frame)
-            while start > 8 and len(data := file.read(BLOCK * frame)) == BLOCK * frame:
-                octets = np.pad(np.frombuffer(data, np.uint8).reshape(BLOCK, -1, 3), ((0, 0), (0, 0), (1, 0)))
-                self.measure_block(octets.view("<i4")[:, : len(self.hertz), 0] / 2**31)
-                self.next += BLOCK
-        if self.next * frame > 100 << 20:
-            subprocess.run(["fallocate", "--punch-hole", "--offset=4096", f"--length={self.next * frame - 4096}", self.wav])
+            file.seek(start + self.taken)
+            while start > 8 and (data := file.read(size - len(self.block))):
+                self.block += data
+                self.taken += len(data)
+                if len(self.block) == size:
+                    octets = np.pad(np.frombuffer(self.block, np.uint8).reshape(BLOCK, -1, 3), ((0, 0), (0, 0), (1, 0)))
+                    self.measure_block(octets.view("<i4")[:, : len(self.hertz), 0] / 2**31)
+                    self.next, self.block = self.next + BLOCK, b""
+        if self.taken > 100 << 20:
+            subprocess.run(["fallocate", "--punch-hole", "--offset=4096", f"--length={self.taken - 4096}", self.wav])
 
     def measure_block(self, block):
         if self.tail is None:
