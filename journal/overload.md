@@ -14,7 +14,7 @@ One bad night in three at 15 ms had 10.3 million gaps over 20 s, and took 9 GiB.
 | **The mover took a long turn for a stall.** A switch that was clearing a backlog went to the spare core, and so did the next. Two did not fit there, so both stayed behind and were moved again | A switch shows that it runs every 64 frames. The spare takes one core's switches | A sixth, with all cores stopped once for 30 ms: 2.9 million gaps over 12 s became 7,778, and 1.9 GiB became 1.0 |
 | Each gap was an incident and a line of the show log, and woke control. Desks told theirs as fast as the controller answered | In a storm a device joins each output's gaps, tells them five times a second, and is not woken for them. The show log is written in batches | A sixth, with 30% loss on both networks and then silence: 122,475 lines and 25 reports of lost incidents became 16,085 lines that count all 1,271,491 packets. Devices' control took 0.5 cores for 0.84, and 0.32 with no gaps. The API and the log's writer took 0.15 for 0.55 |
 | The core of the desk with 125 µs packets was 85% full beside others at 55. When it filled, its ordinary threads starved, and the kernel stopped its lanes for 50 ms | The plan counts a timer interrupt for each such turn | Quiet, at 10 ms: that core is 53% full, and the others 57 to 67 |
-| The same stop could come on any full core | Ordinary threads have two cores of their own, and the launcher's | Not measured apart. The watcher still sees a stop of 50 ms in most runs, which was not traced |
+| The same stop could come on any full core | Ordinary threads had two cores of their own, and the launcher's. This was taken out again: see the cold start below | Not measured apart. The watcher still sees a stop of 50 ms in most runs, which was not traced |
 | A standby took time from other first lanes, to read what its own must read again | It is below every first lane, unless it only sends | A sixth, overloaded: standbys took 0.2 cores for 0.6. Gaps were no fewer |
 | A starved control thread lets its lock lapse, and its node's records pile up | After 100 ms it takes a turn among the lanes | Not measured apart |
 | When a switch stalled, all its lanes watched for packets, so it had to wake them and their standbys | They look each millisecond for 50 ms | **Not shown.** At 10 ms the old way collapsed once and the new did not, but with stalls of 4 ms p99.99 was 12.0 ms for the old and 12.5 for the new |
@@ -54,7 +54,8 @@ These were quiet, each declared beforehand and run once. **All broke.** The buil
   In the other three a blue switch was 11 to 23 ms late and a receiver 4 to 15. Why those cost a packet was not traced.
 - Memory rose from 3,984 to 4,308 MiB, by 61 in the first 90 s and 26 in the last. The controller had 18 of the 324 and the launcher 53. So it is not shown to be flat, and the hour was not run.
 - **The cold start had become worse.** In all four, the last devices began their routes late, by 56 to 503 packets in the first violation of each. The last process started after 1.4 to 1.5 s, where it had been 1.2. The likely cause is the two cores that were set aside.
-  Hosts and their ordinary threads now use those while they boot. That has not been timed.
+  Letting hosts and their ordinary threads use those while they boot did not mend it: three starts of three at 15 ms then began routes late (3,088, 5 and 268 violations).
+  So the two cores are no longer set aside, and that design is in [experiments](../experiments/cores-for-writers/). The runs in this part had it.
 
 An earlier bad night at 12 ms, with the backlog in steps, had 38,137 gaps: late routes, and one burst at 53.6 s.
 

@@ -23,7 +23,7 @@ Collector::Collector(NativePlant& plant, worlds::Recorder* recorder, rig::Latest
   for (std::size_t first = 0; first < count; ++first) {
     threads_.emplace_back([=, this](const std::stop_token& stop) {
       pthread_setname_np(pthread_self(), "collector");
-      os::keep_to(plant_.parts().cores.writers);
+      os::keep_to(plant_.parts().cores.ordinary);
       setpriority(PRIO_PROCESS, gettid(), kNiceness);
       for (std::size_t round = 1; !stop.stop_requested(); ++round, std::this_thread::sleep_for(kRound)) {
         if (first == 0) collect_from_switches();

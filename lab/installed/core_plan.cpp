@@ -15,8 +15,6 @@ namespace {
 constexpr std::size_t kFewestCoresToDivide = 8;
 constexpr std::size_t kCoresForEachOfANetworks = 8;
 constexpr std::size_t kFewestCoresToSpareOne = 16;
-constexpr std::size_t kFewestCoresToSpareMore = 20;
-constexpr std::size_t kCoresForWriters = 2;
 
 /// For a small plant. Every core beyond that is one more to wake, and one more that the host can take away.
 constexpr double kMostCoresForEachBusyCore = 4;
@@ -85,10 +83,7 @@ class Planner {
     const bool has_own = show_.nodes.size() > kFewNodes && cores.size() >= kFewestCoresToSpareOne;
     std::vector<os::Core> for_controllers{has_own ? take(1).front() : launcher.front()};
     if (has_own) loads_[for_controllers.front()] = std::numeric_limits<double>::infinity();
-    plan_.writers = plan_.services = plan_.ordinary;
-    // A plant that is starting needs every core, or its last devices come up too late.
     plan_.booting.assign(cores.begin(), cores.end());
-    if (has_own && cores.size() >= kFewestCoresToSpareMore) set_aside(take(kCoresForWriters), for_controllers.front());
     if (!has_own) for_controllers.insert(for_controllers.end(), cores.begin(), cores.end());
     for_hosts_.assign(cores.begin(), cores.end());
     plan_.background = plan_.booting;
@@ -122,16 +117,6 @@ class Planner {
   }
 
  private:
-  /// An ordinary thread waits long on a busy core, and once it has starved the kernel stops that core's lanes for 50
-  /// ms.
-  void set_aside(std::span<const os::Core> cores, os::Core controllers) {
-    for (const os::Core core : cores) loads_[core] = std::numeric_limits<double>::infinity();
-    plan_.writers = plan_.launcher;
-    plan_.writers.insert(plan_.writers.end(), cores.begin(), cores.end());
-    plan_.services = plan_.writers;
-    plan_.services.push_back(controllers);
-  }
-
   double load_of_host(NodeId node) const {
     const double sending = sending_turns_per_second(show_, node);
     const double reading = kTurnsInEachLatency / seconds(show::latency_of(show_, show_.nodes[node]));
@@ -180,7 +165,7 @@ CorePlan::Place CorePlan::place_to_boot(const show::Show& show, NodeId node) con
 
 CorePlan share_all_cores(const show::Show& show, std::span<const os::Core> cores) {
   const std::vector<os::Core> all(cores.begin(), cores.end());
-  return {std::vector(show.nodes.size(), CorePlan::Place{all}), all, all, all, all, all, all, all};
+  return {std::vector(show.nodes.size(), CorePlan::Place{all}), all, all, all, all, all};
 }
 
 CorePlan plan_cores(const show::Show& show, std::span<const SwitchGroup> groups, std::span<const os::Core> cores,

@@ -37,8 +37,6 @@ struct CorePlan {
   std::vector<os::Core> booting;     ///< for hosts, and later for all of a node's threads that `places` does not pin
   std::vector<os::Core> background;  ///< for the rest of a host's boot
   std::vector<os::Core> ordinary;    ///< all but the switches', where a thread in the kernel would hold a switch up
-  std::vector<os::Core> writers;     ///< for the ordinary threads of hosts that have booted, and of the launcher
-  std::vector<os::Core> services;    ///< for a controller's API and store
   std::vector<os::Core> launcher;    ///< no device runs there, if the machine has cores to spare
   std::vector<os::Core> all;         ///< that the plant uses
   std::optional<os::Core> spare{};   ///< for a switch whose own core stalls

@@ -1,4 +1,4 @@
-// Looks after the hosts' threads that are not lanes, for which a rack has cores of its own. See journal/overload.md.
+// Looks after the hosts' control threads, for which a rack has cores of its own. See journal/overload.md.
 #pragma once
 
 #include <thread>
@@ -7,8 +7,7 @@
 
 namespace corvane::installed {
 
-/// Once a host has booted, its ordinary threads go to the plan's cores for them. A control thread that its core's lanes
-/// have starved takes its turn among them, before its clock's lock can lapse.
+/// A control thread that its core's lanes have starved takes its turn among them, before its clock's lock can lapse.
 class HostThreads {
  public:
   /// Does nothing unless the plan pins the hosts. The plant outlives it.
@@ -18,12 +17,10 @@ class HostThreads {
   struct Host {
     NodeId node = 0;
     int process = 0;  ///< of the life that the rest is about
-    TrueTime moves_at = TrueTime::never();
     bool is_raised = false;
   };
 
   void run(const std::stop_token& stop);
-  void move_writers(int process) const;
   void watch_control(Host& host, TrueTime now) const;
 
   const NativePlant& plant_;

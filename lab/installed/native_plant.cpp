@@ -58,8 +58,8 @@ Result<> NativePlant::prepare(std::optional<RunClock> clock) {
     header.network = is_host(show.nodes[id].role) ? connection_of(id).network : -1;
     const CorePlan::Place& place = parts_.cores.places[id];
     const bool is_controller = show.nodes[id].role == Role::controller;
-    header.background = CoreSet(is_controller ? parts_.cores.services : parts_.cores.background);
-    header.unpinned = CoreSet(is_controller ? parts_.cores.services : parts_.cores.ordinary);
+    header.background = CoreSet(is_controller ? parts_.cores.ordinary : parts_.cores.background);
+    header.unpinned = CoreSet(parts_.cores.ordinary);
     header.cores = CoreSet(place.cores);
     header.standby = CoreSet(place.standby);
     header.priority = place.priority;

@@ -117,26 +117,6 @@ TEST_F(Stenholt, AStandbyThatReadsMuchTakesNoTimeFromAnyFirstLane) {
   EXPECT_EQ(place_of(plan, "main-box-08").standby_priority, place_of(plan, "main-box-08").priority);
 }
 
-TEST_F(Stenholt, TheControllersApiAndStoreWaitBehindNoDevice) {
-  const CorePlan plan = plan_cores(show_, groups_for("quiet.toml"), cores(32), true);
-  ASSERT_FALSE(plan.services.empty());
-  for (NodeId node = 0; node < show_.nodes.size(); ++node) {
-    if (show_.nodes[node].role == show::Role::controller) continue;
-    for (const auto* used : {&plan.places[node].cores, &plan.places[node].standby})
-      EXPECT_EQ(std::ranges::find_first_of(*used, plan.services), used->end());
-  }
-}
-
-TEST_F(Stenholt, NoLaneSharesACoreWithTheThreadsThatWriteDisksAndLogs) {
-  const CorePlan plan = plan_cores(show_, groups_for("quiet.toml"), cores(32), true);
-  ASSERT_FALSE(plan.writers.empty());
-  EXPECT_EQ(std::ranges::count(plan.booting, plan.writers.back()), 1) << "but hosts boot there too";
-  for (const CorePlan::Place& place : plan.places) {
-    for (const auto* used : {&place.cores, &place.standby})
-      EXPECT_EQ(std::ranges::find_first_of(*used, plan.writers), used->end());
-  }
-}
-
 TEST_F(Stenholt, UnderUpOnlyItsRootsHaveProcessesToThemselvesAtAShortLatency) {
   show_.latency = 100ms;
   EXPECT_EQ(switches_to_stop_by_hand(show_), all_switches(show_));
