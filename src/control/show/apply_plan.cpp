@@ -23,10 +23,13 @@ bool is_same(media::Stream one, const media::Stream& other) {
 }
 
 bool sounds_the_same(const NodeSettings& one, const NodeSettings& other) {
-  const auto stream_of = [](const Input& input) { return input.source.stream; };
+  const auto is_same_input = [](const Input& earlier, const Input& later) {
+    return is_same(earlier.source.stream, later.source.stream) &&
+           (earlier.wav == later.wav || (!later.wav_name.empty() && earlier.wav_name == later.wav_name));
+  };
   return one.own_latency.value.value_or(one.latency) == other.own_latency.value.value_or(other.latency) &&
          one.mute_when_unlocked == other.mute_when_unlocked &&
-         std::ranges::equal(one.inputs, other.inputs, is_same, stream_of, stream_of);
+         std::ranges::equal(one.inputs, other.inputs, is_same_input);
 }
 
 /// A route, with its stream as the table or the file describes it.
