@@ -80,8 +80,10 @@ void AllowedSound::note_ids_of_an_old_table(const Tenure& tenure) const {
 void AllowedSound::cut_replaced(Tenure& tenure, const TableState& next, TrueTime from) const {
   const ShowChange change(context_.versions, tenure.owed->show, next.show, tenure.device);
   for (const Replaced& each : std::vector(tenure.replaced)) {
+    // What this very version takes away was in no doubt, and judge_removals() must see that.
+    const bool was_in_force = each.since == now_ && each.steps == tenure.owed->steps;
     for (Feed feed : each.routes.feeds) {
-      if (const std::int64_t end = change.part_that_fits(feed).end; end < feed.end)
+      if (const std::int64_t end = change.part_that_fits(feed).end; end < feed.end && !was_in_force)
         tenure.replaced.push_back({from, {{}, Spans(Span{end, feed.end})}, each.steps});
       if (!feed.backup) continue;
       if (!is_born_again(context_, tenure.owed->version, next.version, {true, feed.backup->stream}))
