@@ -62,8 +62,12 @@ Each seed ran once. The first three sweeps were stopped for a later build, and t
 
 | Night | What is known |
 |---|---|
-| 790100192 | A feed's route "never played". It reads like 810000065, which `92c1ca7a` mends in the checker. We have not replayed it there |
+| 790100192 | A feed's route "never played". It reads like 810000065, which `92c1ca7a` mends in the checker. It passes there |
 | 790001651 | **Open.** A rack and the store lost their disks together, and the store fetched an earlier version. The rack still played that version's route 2 s after the checker held the later one to be in reach. The store may rightly have called it a fork, because most keepers had not seen it, which the checker does not model. That is a guess |
+
+**Two nights did not end:** 790001335, and 792000499 with `--two-stores`. Each ran for over 100 s on the final code too, where a night takes about 5. Samples of the second's stack were in different nodes, so it is no loop within one turn. Neither is traced, and neither was judged.
+
+The mend of `check-blames-a-removed-stream` at first also excused an apply that removed a route without being told to. An older test with that planted fault caught it, and the excuse is now only for routes that had already been replaced. The last build's sweeps ran with the wider excuse.
 
 We have mended none of the nights that cost only time:
 

@@ -17,7 +17,7 @@ One bad night in three at 15 ms had 10.3 million gaps over 20 s, and took 9 GiB.
 | The same stop could come on any full core | Ordinary threads had two cores of their own, and the launcher's. This was taken out again: see the cold start below | Not measured apart. The watcher still sees a stop of 50 ms in most runs, which was not traced |
 | A standby took time from other first lanes, to read what its own must read again | It is below every first lane, unless it only sends | A sixth, overloaded: standbys took 0.2 cores for 0.6. Gaps were no fewer |
 | A starved control thread lets its lock lapse, and its node's records pile up | After 100 ms it takes a turn among the lanes | Not measured apart |
-| When a switch stalled, all its lanes watched for packets, so it had to wake them and their standbys | They look each millisecond for 50 ms | **Not shown.** At 10 ms the old way collapsed once and the new did not, but with stalls of 4 ms p99.99 was 12.0 ms for the old and 12.5 for the new |
+| When a switch stalled, all its lanes watched for packets, so it had to wake them and their standbys | They looked each millisecond for 50 ms. This is [taken out again](../experiments/polling-lanes/), since it lost sound in two tests: after a stop that the latency had room for, and at two racks with sound cards | **Not shown.** At 10 ms the old way collapsed once and the new did not, but with stalls of 4 ms p99.99 was 12.0 ms for the old and 12.5 for the new |
 | `up` gave each of 62 switches a process. They took 7.4 of their 8 cores | A big plant at a short latency groups all but its roots | With edits at 15 ms: 5.7 cores, and every request was answered |
 
 With 40% of every core taken for 4 s, quiet Stenholt now plays again as soon as the cores return, and takes 5.4 GiB. With only the mover, the storms and the standbys mended it took 6.8. Memory still grows for as long as a core is too full for its lanes.

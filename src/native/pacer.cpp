@@ -16,9 +16,6 @@ constexpr Duration kWakePhase = 700us;
 /// Longer than between two packets of a stream.
 constexpr Duration kMarginWindow = 20ms;
 
-/// Of a switch, as far as a lane allows for one.
-constexpr Duration kLongestStall = 50ms;
-
 constexpr std::size_t kBusy = 16;
 
 }  // namespace
@@ -61,18 +58,14 @@ void Pacer::note_by_card(const Turn& turn) {
   resting_ = turn.is_drained && turn.packets > 0;
 }
 
-// The packets that a rest has missed may come with little time to spare, so the next rests are the shortest. Were the
-// lane to watch for them, a switch that is clearing a backlog would have to wake it, and its standby too.
+// A rest that gathers nothing is the last, since the packets that it missed may come with no time to spare.
 // But senders on a grid send in bursts, which a rest may just miss. No deadline comes before the last packet's.
 void Pacer::note_at_leisure(const Turn& turn) {
   const Duration usable = note_margin(turn) / 2;
-  Duration rest = std::min(tick_, usable);
+  const Duration rest = std::min(tick_, usable);
   const Duration silence = turn.now - last_packet_;
   const bool is_between_bursts = turn.grid.exists() && silence < std::min(kMarginWindow, usable - rest);
-  const bool is_flowing = silence < rest * 3 / 4 || is_between_bursts;
-  const bool looks_again = !turn.grid.exists() && rest >= 2 * kShortestRest && silence < kLongestStall;
-  resting_ = turn.is_drained && rest >= kShortestRest && (is_flowing || looks_again);
-  if (!is_flowing) rest = kShortestRest;
+  resting_ = turn.is_drained && rest >= kShortestRest && (silence < rest * 3 / 4 || is_between_bursts);
   tick_ends_ = turn.grid.exists() && rest >= turn.grid.interval
                    ? turn.grid.last_until(turn.now + rest + platform::kEarlyWake)
                    : platform::on_grid(turn.millisecond_began + kWakePhase, 1ms, turn.now + rest, turn.now);

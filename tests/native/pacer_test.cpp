@@ -71,26 +71,14 @@ TEST(APacerWhoseCardHasTwoPeriodsToSpare, LooksOnceBeforeEachPeriodUntilAPacketC
   EXPECT_EQ(note(kNow + 3500us, 1, 6900us, kNow + 4900us), LocalTime::never());
 }
 
-TEST(APacerWithLatencyToSpare, RestsForAThirdOfItAgainAndAgainAndLooksEachMillisecondThroughAStall) {
+TEST(APacerWithLatencyToSpare, RestsForAThirdOfItAgainAndAgainUntilARestGathersNothing) {
   Pacer pacer(10ms, Pacer::Reader::none);
   pacer.note({kNow, 1});
   EXPECT_EQ(pacer.rest_ends(kNow), kNow + 2ms);
   pacer.note({.now = kNow + 2ms, .packets = 4, .has_rested = true});
   EXPECT_EQ(pacer.rest_ends(kNow + 2ms), kNow + 4ms);
-  for (LocalTime now = kNow + 4ms; now < kNow + 52ms; now += 1ms) {
-    pacer.note({.now = now, .has_rested = true});
-    ASSERT_EQ(pacer.rest_ends(now), now + 1ms);
-  }
-  pacer.note({.now = kNow + 52ms, .has_rested = true});
-  EXPECT_EQ(pacer.rest_ends(kNow + 52ms), LocalTime::never());
-}
-
-TEST(APacerWithLittleLatencyToSpare, WatchesForPacketsOnceARestHasGatheredNothing) {
-  Pacer pacer(7ms, Pacer::Reader::none);
-  pacer.note({kNow, 1});
-  EXPECT_EQ(pacer.rest_ends(kNow), kNow + 1ms);
-  pacer.note({.now = kNow + 1ms, .has_rested = true});
-  EXPECT_EQ(pacer.rest_ends(kNow + 1ms), LocalTime::never());
+  pacer.note({.now = kNow + 4ms, .has_rested = true});
+  EXPECT_EQ(pacer.rest_ends(kNow + 4ms), LocalTime::never());
 }
 
 TEST(APacerWithLatencyToSpare, EndsEachRestJustAfterAMillisecondsPacketsHaveCome) {
