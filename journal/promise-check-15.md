@@ -4,6 +4,7 @@ Model-labelled. An independent record of clients and sound before release 0.2.0,
 [The list](../tests/audit/promise-list.md) gained N109 to N117, NL32 and NL33 for them. `corvane report` had not landed, and is not covered.
 
 **The first pass found one wrong answer, about a delay, and one silence that the manual did not state.** It also met a known issue of feeds, and saw it mended.
+**The second pass found a false acknowledgement that let the wrong file play.** That is mended.
 
 ## The first pass
 
@@ -40,12 +41,42 @@ To see that the new judge can fail, we gave it a false record, with mutes invert
 - The first two nights of `together` had three faults of their own. A WAV file was missing on the controllers' machines, so no apply changed that file on trunks. A restore that was superseded at its patch step was owed nothing. Routes patched by hand counted as a difference in an export.
 - In two nights the feed's senders could not start for a while, because we had changed their script under them. That broke N112 once.
 
+## Between the passes
+
+| Run | Result |
+|---|---|
+| `make audit`'s command, on `9bd2d520` | All 35 nights held |
+| `make promises`'s command, on the same | It exits 1. 27 nights of 28 held within the limits. In `sqlite-routes-1` the clocks said `holdover` for 53 ms, after a handover while two devices were off. That is L17, which this judge does not know. We left the judge as it is |
+| Two nights of `together`, two older nights and four trials, on the same | Held |
+| Narrow Stenholt's 666 installed processes at 100 ms, on `ec41f376` | **No verdict.** It took 18 cores of a host that was already full, the load rose to 395, and the launcher stopped answering. Evidence was missing, and `corvane check` broke `play`, `gaps` and `status` |
+| `together switches 15071`, beside that run | Four racks lost 72 to 567 ms at one moment, and the two that we traced reported exactly that. Probably they were starved, though the probe saw no stall just then |
+
+## The second pass
+
+The builds were `b9b0deab` and `5b6c2b5a`, which differ only in the launcher's plan of cores. The seeds were 15101 to 15139, each run once, at a load of 55 to 215. The probe waited 80 ms at most.
+
+| Tried by | Result |
+|---|---|
+| 13 nights on installed nodes, with 4,815 requests and 207 faults | Held, within L3 and L7. Locked clocks were within 79 ns |
+| 8 nights of `together`, with 21,152 patches, 2,540 mutes and unmutes, 85 restores and 169 faults | Seven held. **`trunks 15102` played the wrong file for 256 ms** |
+| 13 trials of restores, mutes, forks, spares, resets and the upgrade from `a2dd138d` | Held |
+| The hall at 100 ms, twice | One held. In 15124 the audit's judge broke `play` at the cold start: no controller had confirmed the blank racks within 1 s. The one that we traced was silent until then, and reported it, as D32 asks. `corvane check` held |
+
+In 15102 an apply gave a stream another file while its sender's machine was cut off, and was acknowledged. The crew then raised the gain. When the sender returned, two racks played the old file at the new level, until the controller reached it.
+
+An apply did not count a sender's file as part of its sound, so it did not wait for that sender (D43). A restore and a change of `card_inputs` did wait. It repeated at will, on `a2dd138d` too.
+The older nights could not find it, because a rehearsal refuses to change a `wav`.
+
+`525db422` mends it, and `test_absent_sender.py` failed before that. On `280639b2` the same steps on installed nodes leave the apply `pending`, and name the sender.
+On that build we also ran two nights of `together`, cut to 60 s for want of time, one older night and one trial of restores (15141 to 15144). All held within the limits.
+
 ## The manual's first page
 
 Both packages were built, and `corvane` was unpacked over `/usr` in namespaces, with a modelled card as `hw:0`. The page's commands then ran as written, but for three. `apt install` was only simulated, `sudo` was left out, and `cp` stood in for `scp`.
 
 Sound came 2.0 s after the start, and 20.0 ms late. It played with either cable pulled, and the console, `status`, `route list`, an apply and beginning afresh all worked.
-At a load of 150, 1 to 3% of it was missing, with both cables as with one. The nodes reported that their cards had lost time. So that run cannot show that a pulled cable costs nothing.
+At a load of 150, 1 to 3% of it was missing, with both cables as with one. The nodes reported that their cards had lost time.
+The packages of `5b6c2b5a` lost up to 2% at a load of 115, and up to 1.4% at 47, where three stretches of seven were whole. So these runs cannot show that a pulled cable costs nothing: only `test_small_gig.py` does, on the fake clock.
 
 - The page did not say that `scp` needs an SSH server on the amplifier. It now does.
 - While the card was late with a few packets, `status` said that the stream's source "cannot be read" and that the stream "is not being sent". Both overstate it.
@@ -55,7 +86,15 @@ At a load of 150, 1 to 3% of it was missing, with both cables as with one. The n
 | Build | Store and disks | Backup |
 |---|---|---|
 | `c984229` | `format-3`, on SQLite and etcd | It had no such command |
-| `f7a7247f` | `format-4`, on SQLite. **There is none on etcd** | `backup-1-as-written` |
+| `f7a7247f` | `format-4`, on SQLite. It had none on etcd, so we added one | `backup-1-as-written` |
 | `a2dd138d` | It had only two small plants on SQLite. We added `before-0.2.0`, on SQLite and etcd | It had none. We added one |
 
 All of them open whole.
+
+## Not reached
+
+- Full size, and any latency under 100 ms but the first page's.
+- A feed and trunks in one plant: a machine's switch has no wall socket.
+- A feed on a spare, a slip, a new buffer, a unicast feed, and the feeds' alarms.
+- Loss and delay on a trunk, and a remote site. Ours were only cut, frozen and killed.
+- The wake interval itself. We changed the latencies that decide it, and judged only the sound.
