@@ -20,4 +20,6 @@ if(CORVANE_SANITIZER)
   set(CMAKE_CXX_FLAGS_RELWITHDEBINFO "-O1 -g1 -fno-omit-frame-pointer")
   add_compile_options(${instruments})
   add_link_options(${instruments})
+  # Clang calls this library for an atomic struct that GCC handles inline.
+  link_libraries(atomic)
 endif()
