@@ -655,3 +655,36 @@ and 191 ms beside a desk's meters, and the worst 404 ms ([one run](what-if.md#ho
 ## The seeds of 0.2.0's simulated figures
 
 At `b3dfae41`, `bench/clock-figures 4` drew 587551615, 1164200210, 2108144556 and 4212679808. Stenholt's bad night in the simulator drew 2929867477, 4259392823 and 2012219337.
+
+## The installed festival, against the baseline
+
+The baseline, `879af702d356`, alternated with the installed nodes on one 32-core AMD EPYC virtual machine, whose host was busy. The baseline has only the rig, and no keys.
+The installed build was `87c2601c` with no cores set aside for writers, which is the core plan of `5b6c2b5a`. The later change to a lane's rests, `280639b2`, was not timed.
+
+Each of three rounds ran the baseline's `bench/festival --latency-ms 30`, and then `bench/festival --installed --latency-ms N` at 30 and at 15 ms. The latencies were declared beforehand, the seeds were fresh, and no run was repeated.
+After each side's build, 16 processes wrote 2 GiB each, so that the host would back that memory, and that side played three starts of 5 s.
+
+**At 30 ms each side held one run of three, so these runs show no gain in latency.** The installed nodes took a quarter less memory and slightly more cores, with keys and a process for each host.
+[The benchmarks' page](../docs/lab/benchmarks.md#the-installed-festival) has their figures. Their seeds were 4255126297, 3034358167 and 1835053213 at 30 ms, and 1630486575, 2308403824 and 1037785934 at 15 ms.
+
+| The baseline's seed | Verdict at 30 ms | Latency needed, ms: p50 / p99.99 / max | Host stall, ms | Withheld, s | Cores | GiB |
+|---|---|---|---|---|---|---|
+| 2981466155 | **`play` broken** 463 times, from 11.8 s | 2.72 / 22.5 / 49.2 | 11.6 | 94.7 | 14.7 | 5.2 |
+| 4140579022 | **`play` broken** 876 times, from 68.0 s | 2.92 / 25.2 / 45.0 | 5.0 | 79.9 | 14.4 | 5.1 |
+| 432199939 | held | 2.62 / 6.75 / 13.5 | 6.3 | 29.3 | 13.8 | 5.2 |
+
+- **The host does not explain every miss.** It withheld less from each installed run at 30 ms than from the baseline's run before it. The third broke with 11 s withheld, where the baseline held with 29.
+- **Five of the six installed runs had a stall of 51 to 53 ms,** and no run of the baseline did. The second at 30 ms had 86 bursts of gaps, of which the first six were 0.8 s apart.
+  That fits the kernel's 50 ms for a starved ordinary thread, which [cores for writers](../experiments/cores-for-writers/) were meant to prevent. No run was profiled, so this is a guess.
+- **Overload can still last.** At 15 ms, with 282 s withheld, gaps filled most of the time from 15 to 40 s, and memory rose to 9.8 GiB.
+- `4dee23fa00c5` [held 30 ms in three runs of three, and 15 ms in two](#the-installed-festival), on a host that withheld 1 to 22 s. The two builds were not alternated, so a regression is neither shown nor ruled out.
+- Elections took 0.22 to 0.25 s, against the baseline's 0.38 to 0.40. Cold starts took 2.5 to 5.1 s, against 2.8 to 2.9.
+- Nothing was timed at 10 ms, and the rig of `a2dd138d` was not run.
+
+The starts of 5 s follow. The first row had a machine of its own, and its result took the cores for writers out before any night was played.
+
+| Build | Latency | Held | p99.99, ms | What broke |
+|---|---|---|---|---|
+| `0bb878bc`, with two cores set aside for writers | 15 ms | none of three | 30.6, 14.3, 15.1 | Routes began late in all three. Stalls were 54 to 56 ms. |
+| The installed build above | 15 ms | two of three | 8.78, 9.83, 23.6 | `play`, 2,545 times. Stalls were 38, 53 and 50 ms. |
+| The baseline | 30 ms | three of three | 7.21, 7.14, 7.01 | |
