@@ -664,7 +664,7 @@ The installed build was `87c2601c` with no cores set aside for writers, which is
 Each of three rounds ran the baseline's `bench/festival --latency-ms 30`, and then `bench/festival --installed --latency-ms N` at 30 and at 15 ms. The latencies were declared beforehand, the seeds were fresh, and no run was repeated.
 After each side's build, 16 processes wrote 2 GiB each, so that the host would back that memory, and that side played three starts of 5 s.
 
-**At 30 ms each side held one run of three, so these runs show no gain in latency.** The installed nodes took a quarter less memory and slightly more cores, with keys and a process for each host.
+**At 30 ms each side held one run of three, so these runs show no gain in latency.** The installed nodes took a quarter less memory and slightly more cores, with keys.
 [The benchmarks' page](../docs/lab/benchmarks.md#the-installed-festival) has their figures. Their seeds were 4255126297, 3034358167 and 1835053213 at 30 ms, and 1630486575, 2308403824 and 1037785934 at 15 ms.
 
 | The baseline's seed | Verdict at 30 ms | Latency needed, ms: p50 / p99.99 / max | Host stall, ms | Withheld, s | Cores | GiB |
