@@ -97,12 +97,13 @@ fuzz: $(BUILD)-address/build.ninja
 	cmake --build $(BUILD)-address -j $(JOBS) --target fuzz
 	tools/fuzz $(BUILD)-address/fuzz $(FUZZ_TARGETS) --seconds $(FUZZ_SECONDS) --jobs $(JOBS)
 
+# One C++ test counts page faults, of which AddressSanitizer makes its own.
 # The black-box tests that a sanitizer leaves quick enough. tests/fuzz/README.md says what is left out.
 blackbox_files = $(patsubst %,tests/blackbox/test_%.py,$(1))
 sanitized = CORVANE=$(abspath $(BUILD))-$(1)/corvane tools/sanitize out/sanitize/$(1)
 sanitize: $(BUILD)-address/build.ninja $(BUILD)-thread/build.ninja
 	cmake --build $(BUILD)-address -j $(JOBS)
-	$(call sanitized,address) ctest --test-dir $(BUILD)-address -j $(JOBS) --output-on-failure
+	$(call sanitized,address) ctest --test-dir $(BUILD)-address -j $(JOBS) --output-on-failure -E TakesMemoryForItsLoad
 	$(call sanitized,address) $(PYTHON) -m pytest -m 'not realtime and not soak' -n $(JOBS) \
 	  $(call blackbox_files,bad_input plan pcap check listen api_access)
 	cmake --build $(BUILD)-thread -j $(JOBS) --target corvane $(patsubst %,%_test,physics worlds nodes api store plant)

@@ -125,8 +125,9 @@ TEST_F(AShowLogOnAFullDisk, WritesEveryEntryOnceAndWholeWhenThereIsRoom) {
 }
 
 TEST_F(AShowLogOnAFullDisk, CountsTheEntriesThatCouldNotWaitInTheirPlace) {
-  const std::vector<Json> written = written_after_adding(9000);
-  EXPECT_LT(written.size(), 9000u);
+  // More than can wait, together with the largest batch that the writer may have taken.
+  const std::vector<Json> written = written_after_adding(12000);
+  EXPECT_LT(written.size(), 12000u);
   int next = 0;
   for (const Json& entry : written) {
     if (entry.contains("n")) {
@@ -136,7 +137,7 @@ TEST_F(AShowLogOnAFullDisk, CountsTheEntriesThatCouldNotWaitInTheirPlace) {
       next += entry.at("count").get<int>();
     }
   }
-  EXPECT_EQ(next, 9000);
+  EXPECT_EQ(next, 12000);
 }
 
 TEST(ShowLog, KeepsEightFilesInOrder) {
