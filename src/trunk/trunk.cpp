@@ -15,7 +15,7 @@ constexpr Duration kBetweenProbes = 4ms;
 constexpr Duration kBetweenUnansweredProbes = 50ms;
 
 /// A switch forgets who has joined what when the carrier drops, so a stall must not drop it.
-constexpr Duration kSilenceOfACut = 1s;
+constexpr Duration kLeastSilenceOfACut = 1s;
 
 /// So that the switch sees a new session as a new cable, and the first stamps rest on several probes.
 constexpr Duration kBeforeCarrier = 8 * kBetweenProbes;
@@ -34,11 +34,13 @@ Trunk::Trunk(const Settings& settings, Transport& transport, Deliver deliver)
   make_tunnel(settings.mtu - kDatagramOverhead);
 }
 
+Duration Trunk::silence_of_a_cut() const { return std::max(kLeastSilenceOfACut, spec_.patience); }
+
 void Trunk::make_tunnel(std::size_t content_bytes) {
   spec_.content_bytes = content_bytes;
-  sender_.emplace(spec_, [this](Bytes piece, Way) { channel_.queue(piece); });
+  sender_.emplace(spec_, [this](Bytes piece) { channel_.queue(piece); });
   receiver_.emplace(
-      spec_, [this](Bytes batch) { unpack(batch); }, [this](Bytes want, Way) { channel_.send_now(want); });
+      spec_, [this](Bytes batch) { unpack(batch); }, [this](Bytes want) { channel_.send_now(want); });
   batch_.resize(spec_.batch_bytes());
   pieces_flushed_ = 0;
 }
@@ -63,8 +65,8 @@ void Trunk::receive(Bytes datagram, wire::Endpoint from, LocalTime arrived) {
   if (!content) return;
   arrived_ = arrived;
   const auto kind = static_cast<Kind>(content->front());
-  if (kind == Kind::piece) receiver_->hear_piece(*content, arrived, Way::direct);
-  if (kind == Kind::want) sender_->hear_want(*content, arrived, Way::direct);
+  if (kind == Kind::piece) receiver_->hear_piece(*content, arrived);
+  if (kind == Kind::want) sender_->hear_want(*content, std::max(arrived, flushed_at_), round_trip_.value_or(0ns) / 2);
   if (kind == Kind::note) hear_probe(*content, arrived);
 }
 
@@ -80,10 +82,9 @@ void Trunk::hear_probe(Bytes content, LocalTime arrived) {
   latest_floor_ = floor_.at(sent);
   if (is_plausible(way_back)) {
     answered_at_ = arrived;
-    round_trip_ = std::clamp<Duration>(*latest_floor_ + Duration{way_back.ns}, 0ns, kSilenceOfACut);
-    receiver_->set_round_trip(*round_trip_);
+    round_trip_ = std::clamp<Duration>(*latest_floor_ + Duration{way_back.ns}, 0ns, silence_of_a_cut());
   }
-  receiver_->hear_count(pieces, arrived);
+  receiver_->hear_probe({sent, pieces, *latest_floor_, round_trip_.value_or(0ns)}, arrived);
   if (is_frame_size(in.rest().size())) deliver_(in.rest(), sent + *latest_floor_);
 }
 
@@ -118,14 +119,16 @@ void Trunk::send_batch(LocalTime now) { sender_->send(Bytes(batch_).first(std::e
 void Trunk::send_probe(Bytes frame, LocalTime now) {
   std::array<std::uint8_t, kProbeBytes + wire::kMaxFrameSize> content;
   ByteWriter out(content);
-  out(Kind::note, now, pieces_flushed_, is_within(heard_at_, kSilenceOfACut, now) ? latest_floor_->count() : kNoFloor);
+  out(Kind::note, now, pieces_flushed_,
+      is_within(heard_at_, silence_of_a_cut(), now) ? latest_floor_->count() : kNoFloor);
   copy_bytes(frame, out.take(frame.size()).data());
   channel_.send_now(out.written());
 }
 
 LocalTime Trunk::flush(LocalTime now) {
+  flushed_at_ = now;
   if (now >= probe_due_) {
-    const bool is_heard = is_within(heard_at_.value_or(session_began_), kSilenceOfACut, now);
+    const bool is_heard = is_within(heard_at_.value_or(session_began_), silence_of_a_cut(), now);
     if (channel_.has_session()) send_probe({}, now);
     probe_due_ = now + (channel_.has_session() && is_heard ? kBetweenProbes : kBetweenUnansweredProbes);
   }
@@ -135,7 +138,7 @@ LocalTime Trunk::flush(LocalTime now) {
     if (batched_ > 0) send_batch(now);
     pieces_flushed_ = sender_->pieces_sent();
   }
-  has_carrier_ = is_within(answered_at_, kSilenceOfACut, now) && now - session_began_ >= kBeforeCarrier;
+  has_carrier_ = is_within(answered_at_, silence_of_a_cut(), now) && now - session_began_ >= kBeforeCarrier;
   return probe_due_;
 }
 

@@ -7,7 +7,7 @@
 #include "timing/status.hpp"
 #include "trunk/channel.hpp"
 #include "trunk/transit_floor.hpp"
-#include "trunk/tunnel.hpp"
+#include "trunk/tunnel_receiver.hpp"
 
 namespace corvane::trunk {
 
@@ -55,6 +55,9 @@ class Trunk {
   Status status() const;
 
  private:
+  /// A stall that is shorter than the latency loses nothing, unless the carrier drops and the switch stops sending.
+  Duration silence_of_a_cut() const;
+
   void begin_session(LocalTime now);
   void make_tunnel(std::size_t content_bytes);
   void hear_probe(Bytes content, LocalTime arrived);
@@ -76,6 +79,7 @@ class Trunk {
   LocalTime arrived_;                     ///< of the datagram that is being received
   std::optional<LocalTime> heard_at_;     ///< when the last probe came
   std::optional<LocalTime> answered_at_;  ///< when the last came that said that the far end hears this one
+  LocalTime flushed_at_;
   LocalTime probe_due_;
   TransitFloor floor_;
   std::optional<Duration> latest_floor_;

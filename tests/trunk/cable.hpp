@@ -26,10 +26,35 @@ struct Oscillator {
   }
 };
 
+/// The narrowest link of a path, which drops what its queue has no room for. Several cables can share one.
+struct Bottleneck {
+  /// What IP, UDP and Ethernet add to a datagram.
+  static constexpr std::size_t kOverhead = 28 + 38;
+
+  /// How long the datagram waits. Nothing if it is dropped.
+  std::optional<Duration> take(std::size_t size, TestTime now, bool is_urgent) {
+    const Duration wait = std::max<Duration>(free_at - now, 0ns);
+    const bool goes_first = is_urgent && has_priorities;
+    if (wait > queue && !goes_first) return ++dropped, std::nullopt;
+    const Duration length = from_seconds(static_cast<double>(8 * (size + kOverhead)) / bits_per_second);
+    free_at = now + wait + length;
+    bits += 8 * (size + kOverhead);
+    return goes_first ? 0ns : wait + length;
+  }
+
+  double bits_per_second = 0;
+  Duration queue{};
+  bool has_priorities = false;  ///< probes and wants then pass the queue
+  TestTime free_at;
+  std::uint64_t bits = 0;  ///< that it has taken
+  std::uint64_t dropped = 0;
+};
+
 struct Conditions {
   std::function<Duration(Random&, TestTime)> delay = [](Random&, TestTime) { return 500us; };
   double loss = 0;
   double duplication = 0;
+  Bottleneck* bottleneck = nullptr;
 };
 
 /// Datagrams overtake each other whenever their delays allow.
@@ -54,22 +79,25 @@ class Cable {
     bool send(Bytes frame) { return trunk && trunk->send(frame, now()); }
 
     void send_now(wire::Endpoint to, Bytes datagram) override {
-      post({address, to, {datagram.begin(), datagram.end()}});
+      post({address, to, {datagram.begin(), datagram.end()}}, true);
     }
     MutableBytes queue(wire::Endpoint to, std::size_t size) override {
       return queued.emplace_back(Datagram{address, to, Buffer(size)}).bytes;
     }
     void flush() {
       if (trunk) trunk->flush(now());
-      for (Datagram& datagram : std::exchange(queued, {})) post(std::move(datagram));
+      for (Datagram& datagram : std::exchange(queued, {})) post(std::move(datagram), false);
     }
-    void post(Datagram datagram) {
+    void post(Datagram datagram, bool is_urgent) {
       EXPECT_LE(datagram.bytes.size() + 28, settings.mtu);
       bytes_sent += datagram.bytes.size();
       if (records) recorded.push_back(datagram);
       if (cable.random.chance(outward.loss)) return;
+      const std::optional<Duration> wait =
+          outward.bottleneck != nullptr ? outward.bottleneck->take(datagram.bytes.size(), cable.now, is_urgent) : 0ns;
+      if (!wait) return;
       for (int copies = cable.random.chance(outward.duplication) ? 2 : 1; copies > 0; --copies)
-        cable.in_flight.emplace(cable.now + outward.delay(cable.random, cable.now), datagram);
+        cable.in_flight.emplace(cable.now + *wait + outward.delay(cable.random, cable.now), datagram);
     }
 
     Cable& cable;

@@ -3,59 +3,11 @@
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 
-#include "trunk/cable.hpp"
-#include "wire/frame.hpp"
+#include "trunk/flow.hpp"
 #include "wire/ptp.hpp"
 
 namespace corvane::trunk {
 namespace {
-
-Buffer udp_frame(std::uint16_t port, Bytes payload) {
-  wire::FrameBuffer buffer;
-  const Bytes frame = wire::build_udp_frame(
-      buffer, {{wire::Ipv4::of(10, 0, 0, 1), port}, {wire::Ipv4::of(239, 0, 0, 1), port}, 34, payload});
-  return {frame.begin(), frame.end()};
-}
-
-/// Numbered frames of every size, from one end to the other.
-struct Flow {
-  Flow(Cable& its_cable, Cable::End& its_from, Cable::End& to) : cable(its_cable), from(its_from) {
-    to.deliver = [this](Bytes frame, LocalTime) {
-      const auto sent = owed.extract(load_be<std::uint64_t>(&frame[wire::kUdpFrameOverhead]));
-      ASSERT_TRUE(sent) << "it came twice";
-      EXPECT_TRUE(std::ranges::equal(frame, sent.mapped().second));
-      slowest = std::max(slowest, cable.now - sent.mapped().first);
-    };
-  }
-
-  void send(std::size_t size, std::uint16_t port = 5004) {
-    Buffer payload(size, static_cast<std::uint8_t>(frames));
-    store_be(payload.data(), ++frames);
-    const Buffer frame = udp_frame(port, payload);
-    bytes += frame.size();
-    owed[frames] = {cable.now, frame};
-    from.send(frame);
-  }
-
-  /// Up to `most` in each millisecond.
-  void carry(Duration span, std::uint64_t most = 8) {
-    for (const TestTime until = cable.now + span; cable.now < until; cable.pass(1ms)) {
-      for (std::uint64_t count = cable.random.below(most + 1); count > 0; --count)
-        send(8 + cable.random.below(wire::kMaxDatagramPayload - 7));
-    }
-  }
-
-  Cable& cable;
-  Cable::End& from;
-  std::map<std::uint64_t, std::pair<TestTime, Buffer>> owed;
-  std::uint64_t frames = 0;
-  std::size_t bytes = 0;
-  Duration slowest{};
-};
-
-Conditions rough(Duration least, Duration jitter) {
-  return {[=](Random& random, TestTime) { return least + Duration{random.below(jitter.count() + 1)}; }, 0.02, 0.02};
-}
 
 // ---- Frames
 
@@ -363,6 +315,22 @@ TEST(Trunk, KeepsItsCarrierThroughAStallAndLosesItAtBothEndsToACutOneWay) {
     EXPECT_FALSE(cable.caller.trunk->has_carrier() || cable.listener.trunk->has_carrier());
     cable.set({});
     EXPECT_TRUE(cable.gets_carrier_within(250ms));
+  }
+}
+
+TEST(Trunk, LosesNothingToAStallOrACutThatIsShorterThanALongLatency) {
+  for (const bool is_cut : {false, true}) {
+    Cable cable;
+    cable.listener.settings.latency = cable.caller.settings.latency = 2s;
+    cable.connect();
+    Flow flow(cable, cable.listener, cable.caller);
+    flow.carry(1s);
+    const TestTime ends = cable.now + 1400ms;
+    cable.set({[=](Random&, TestTime now) { return std::max<Duration>(ends - now, 0ns) + 500us; }, is_cut ? 1.0 : 0.0});
+    flow.carry(1400ms);
+    cable.set({});
+    flow.carry(2s);
+    EXPECT_EQ(flow.owed.size() + flow.late.size(), 0) << is_cut;
   }
 }
 

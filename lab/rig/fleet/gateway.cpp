@@ -46,7 +46,7 @@ Gateway::Gateway(const show::Show& show, const MachineSlot& slot, TunnelSocket s
   const std::vector<show::MachineLoad> loads = machine_loads(show, slot.machines, slot.placement);
   const auto line = [&](MachineId from, MachineId to) {
     return TunnelSpec{std::min(slot.machines.mtu - kIpAndUdpBytes, kLongestDatagram) - kEnvelopeBytes - kTagBytes,
-                      std::max(show::latencies(show).longest, kLeastPatience), loads[from].bits_to[to] / 8, true};
+                      std::max(show::latencies(show).longest, kLeastPatience), loads[from].bits_to[to] / 8};
   };
   for (MachineId id = 0; id < loads.size(); ++id) {
     peers_.emplace_back(

@@ -4,7 +4,6 @@ namespace corvane::fleet {
 namespace {
 
 using trunk::is_plausible;
-using trunk::Way;
 
 /// A machine whose round trip has grown by this much has troubles of its own, and is spared those of others.
 constexpr Duration kSluggish = 15ms;
@@ -45,8 +44,8 @@ void Peer::hear(const Letter& letter, MachineTime arrived, std::uint64_t run) {
     if (const auto delay = receiver_.hear_piece(letter.content, tunnel_time(arrived), way))
       delays_.add(std::min<Duration>(*delay, 1min));
   }
-  if (kind == Kind::tally) receiver_.hear_tally(letter.content, tunnel_time(arrived), way);
-  if (kind != Kind::want && kind != Kind::plea) return;
+  if (kind == kTally) receiver_.hear_tally(letter.content, tunnel_time(arrived), way);
+  if (kind != Kind::want && kind != kPlea) return;
   if (way == Way::detour) asked_through_ = letter.to.care_of;
   sender_.hear_want(letter.content, tunnel_time(now_), way);
 }
@@ -128,7 +127,7 @@ evidence::PathLog Peer::log(MachineTime now) const {
   log.lost = counts.lost;
   log.unrepaired = counts.unrepaired;
   log.unheard = counts.unheard;
-  log.detoured = counts.detoured;
+  log.detoured = receiver_.detoured();
   log.delay_p50 = delays_.at(0.5);
   log.delay_p99 = delays_.at(0.99);
   log.delay_max = delays_.at(1);

@@ -4,16 +4,13 @@
 #include <set>
 
 #include "evidence/histogram.hpp"
+#include "rig/fleet/detours.hpp"
 #include "rig/fleet/parcel.hpp"
 #include "rig/fleet/rig_time.hpp"
 #include "rig/fleet/seal.hpp"
 #include "worlds/machine_log.hpp"
 
 namespace corvane::fleet {
-
-using trunk::Kind;
-using trunk::kSilence;
-using trunk::TunnelSpec;
 
 class Peer {
  public:
@@ -62,8 +59,8 @@ class Peer {
   RigTime& time_;
   Services services_;
   std::size_t parcel_bytes_;
-  trunk::TunnelSender sender_;
-  trunk::TunnelReceiver receiver_;
+  DetourSender sender_;
+  DetourReceiver receiver_;
   std::optional<Packer> packer_;  ///< only where cables cross
   Life life_ = 0;
   std::optional<show::MachineId> asked_through_;  ///< in the latest want that took a detour

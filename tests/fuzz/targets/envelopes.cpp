@@ -89,7 +89,7 @@ Inputs bundles() {
 
 // ---- Between machines
 
-constexpr fleet::TunnelSpec kLine{.content_bytes = 300, .patience = 10ms, .bytes_per_second = 1, .has_detours = true};
+constexpr fleet::TunnelSpec kLine{.content_bytes = 300, .patience = 10ms, .bytes_per_second = 1};
 constexpr fleet::MachineTime kNow{1'000'000'000};
 
 void open_parcel(Bytes parcel) {

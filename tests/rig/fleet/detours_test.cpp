@@ -1,4 +1,4 @@
-#include "trunk/tunnel.hpp"
+#include "rig/fleet/detours.hpp"
 
 #include <gtest/gtest.h>
 
@@ -8,12 +8,12 @@
 #include "base/byte_cursor.hpp"
 #include "base/random.hpp"
 
-namespace corvane::trunk {
+namespace corvane::fleet {
 namespace {
 
 using Buffer = std::vector<std::uint8_t>;
 
-constexpr TunnelSpec kSpec{.content_bytes = 1432, .patience = 100ms, .bytes_per_second = 10e6, .has_detours = true};
+constexpr TunnelSpec kSpec{.content_bytes = 1432, .patience = 100ms, .bytes_per_second = 10e6};
 
 Buffer noise(Random& random, std::size_t size) {
   Buffer bytes(size);
@@ -99,21 +99,21 @@ struct Path {
   std::uint64_t pieces_posted = 0;  ///< repeats included
   std::array<Queue, 2> waiting;
   std::multiset<Buffer> sent, delivered;
-  TunnelSender sender{kSpec, into(out)};
-  TunnelReceiver receiver{kSpec, [this](Bytes batch) { delivered.emplace(batch.begin(), batch.end()); }, into(back)};
+  DetourSender sender{kSpec, into(out)};
+  DetourReceiver receiver{kSpec, [this](Bytes batch) { delivered.emplace(batch.begin(), batch.end()); }, into(back)};
 };
 
-TEST(Tunnel, ATallyWithAnAbsurdTimeDoesNotHideLaterStalls) {
+TEST(Detours, ATallyWithAnAbsurdTimeDoesNotHideLaterStalls) {
   Path path(0);
   path.carry(10ms);
   std::array<std::uint8_t, 17> tally{};
   ByteWriter out(tally);
-  out(Kind::tally, std::uint64_t{0}, LocalTime::never());
+  out(kTally, std::uint64_t{0}, LocalTime::never());
   path.receiver.hear_tally(out.written(), path.now, Way::direct);
   EXPECT_TRUE(path.receiver.is_stalled(path.now + 1s));
 }
 
-TEST(Tunnel, DeliversEveryBatchOnceOverALossyPathAndCountsTheLoss) {
+TEST(Detours, DeliversEveryBatchOnceOverALossyPathAndCountsTheLoss) {
   Path path(0.05);
   path.pass(1ms);
   std::multiset<Buffer> sent;
@@ -127,7 +127,7 @@ TEST(Tunnel, DeliversEveryBatchOnceOverALossyPathAndCountsTheLoss) {
   EXPECT_EQ(path.log().unrepaired, 0);
 }
 
-TEST(Tunnel, GivesUpWhatCanNoLongerPlayAndHoldsNothingElseBack) {
+TEST(Detours, GivesUpWhatCanNoLongerPlayAndHoldsNothingElseBack) {
   Path path(1);
   path.pass(1ms);
   path.sender.send(Buffer{1}, path.now);
@@ -139,7 +139,7 @@ TEST(Tunnel, GivesUpWhatCanNoLongerPlayAndHoldsNothingElseBack) {
   EXPECT_EQ(path.log().unrepaired, 1);
 }
 
-TEST(Tunnel, StillRepeatsAPieceAfterABurstOfWantsThatCameToNothing) {
+TEST(Detours, StillRepeatsAPieceAfterABurstOfWantsThatCameToNothing) {
   Path path(1);
   path.pass(1ms);
   path.sender.send(Buffer{1}, path.now);
@@ -152,10 +152,10 @@ TEST(Tunnel, StillRepeatsAPieceAfterABurstOfWantsThatCameToNothing) {
   EXPECT_EQ(path.delivered.size(), 1);
 }
 
-TEST(Tunnel, FetchesByADetourWhatAStalledPathHolds) {
+TEST(Detours, FetchesByADetourWhatAStalledPathHolds) {
   Path path(0);
   path.carry(50ms);
-  EXPECT_EQ(path.log().detoured, 0);
+  EXPECT_EQ(path.receiver.detoured(), 0);
   path.stalled = {Way::direct};
   path.carry(1s);
   path.stalled.clear();
@@ -165,7 +165,7 @@ TEST(Tunnel, FetchesByADetourWhatAStalledPathHolds) {
   EXPECT_EQ(path.log().lost, 0);
 }
 
-TEST(Tunnel, RepeatsNothingWhenTheDetourIsNoQuicker) {
+TEST(Detours, RepeatsNothingWhenTheDetourIsNoQuicker) {
   Path path(0);
   path.carry(50ms);
   path.stalled = {Way::direct, Way::detour};
@@ -176,7 +176,7 @@ TEST(Tunnel, RepeatsNothingWhenTheDetourIsNoQuicker) {
   EXPECT_EQ(path.pieces_posted, path.sender.pieces_sent());
 }
 
-TEST(Tunnel, RecoversFromAStallWithLittleBandwidthToSpare) {
+TEST(Detours, RecoversFromAStallWithLittleBandwidthToSpare) {
   for (const double spare : {1.5, 1.15}) {
     Path path(0);
     path.bytes_each_ms = spare * static_cast<double>(kSpec.batch_bytes());
@@ -185,15 +185,15 @@ TEST(Tunnel, RecoversFromAStallWithLittleBandwidthToSpare) {
     path.carry(300ms);
     path.stalled.clear();
     path.carry(spare < 1.5 ? 3s : 1s);
-    const std::uint64_t detoured = path.log().detoured;
+    const std::uint64_t detoured = path.receiver.detoured();
     path.carry(100ms);
-    EXPECT_EQ(path.log().detoured, detoured) << spare;
+    EXPECT_EQ(path.receiver.detoured(), detoured) << spare;
     EXPECT_TRUE(path.waiting[0].empty()) << spare;
     EXPECT_TRUE(spare < 1.5 || path.delivered == path.sent);
   }
 }
 
-TEST(Tunnel, KeepsToDetoursWhileThePathIsTooNarrow) {
+TEST(Detours, KeepsToDetoursWhileThePathIsTooNarrow) {
   Path path(0);
   path.most_direct_each_ms = 3;  // half of what it needs
   path.carry(10s);
@@ -202,7 +202,7 @@ TEST(Tunnel, KeepsToDetoursWhileThePathIsTooNarrow) {
   EXPECT_LT(path.longest_delay, 60ms);
 }
 
-TEST(Tunnel, KeepsToDetoursWhileThePathDropsWhatItHasNoRoomFor) {
+TEST(Detours, KeepsToDetoursWhileThePathDropsWhatItHasNoRoomFor) {
   Path path(0);
   path.most_direct_each_ms = 2;
   path.longest_queue = 10;
@@ -212,7 +212,7 @@ TEST(Tunnel, KeepsToDetoursWhileThePathDropsWhatItHasNoRoomFor) {
   EXPECT_LT(path.longest_delay, 60ms);
 }
 
-TEST(Tunnel, AnIdleLineIsNotTakenForAStalledOne) {
+TEST(Detours, AnIdleLineIsNotTakenForAStalledOne) {
   Path path(0);
   for (int turn = 0; turn < 200; ++turn) {
     path.pass(1ms);
@@ -221,4 +221,4 @@ TEST(Tunnel, AnIdleLineIsNotTakenForAStalledOne) {
 }
 
 }  // namespace
-}  // namespace corvane::trunk
+}  // namespace corvane::fleet
