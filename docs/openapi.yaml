@@ -702,6 +702,7 @@ components:
               channel_label: { type: string }
               delay_samples: { type: integer }
               muted: { type: boolean }
+              mute_pending: { type: boolean, description: The receiver has not confirmed that mute }
               gain_db: *gain
               polarity: *polarity
               locked: { type: boolean }
@@ -1198,6 +1199,7 @@ components:
         time: *time
         age_ms: { type: integer, description: Of the survey that this comes from }
         muted_outputs: { type: integer }
+        pending_mutes: { type: integer, description: How many of those the receivers have not confirmed }
         verdict: { enum: [unknown, protected, unprotected, failing] }
         unheard: *unheard
         routes: { type: object, properties: { protected: *count, unprotected: *count, failing: *count, pending: *count } }
@@ -1253,10 +1255,11 @@ components:
           type: array
           description: In the order of the topology's links; bits a second down, then up
           items: &figures { type: array, items: { type: [number, "null"] } }
-        muted:
+        muted: &muted_runs
           type: object
           description: By receiver, each run of muted outputs as its first output and its length
           additionalProperties: { type: array, items: *figures }
+        pending_mutes: *muted_runs
         ailing:
           type: array
           description: The routes that are not protected just now

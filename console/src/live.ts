@@ -50,7 +50,7 @@ export function useLive(caller: Caller) {
   const topology = usePoll<Topology>("/topology?unconfirmed=true", null, connection).value;
   const plant = useMemo(() => show && topology && new Plant(show, topology), [show, topology]);
   // A second's lag would let the views contradict the verdict, so news of it brings the rest at once.
-  const news = JSON.stringify([health?.verdict, health?.routes, health?.grandmaster, health?.muted_outputs]);
+  const news = JSON.stringify([health?.verdict, health?.routes, health?.grandmaster, health?.muted_outputs, health?.pending_mutes]);
   const telemetry = usePoll<Telemetry>("/telemetry", 1000, news).value;
   const listed = usePoll<{ routes: Route[] }>("/routes", null, `${connection} ${health?.patch_digest}`).value?.routes;
   const routes = useMemo(

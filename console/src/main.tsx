@@ -11,6 +11,7 @@ import { useEffect, useMemo, useState } from "preact/hooks";
 import { Refusal, token, usePoll } from "./api";
 import { ignoreDoublePresses } from "./double_press";
 import { forOperators, Live, useLive } from "./live";
+import { countOfMutes } from "./mutes";
 import { Banner } from "./parts/banner";
 import { Login } from "./parts/login";
 import { LongWaits } from "./parts/long_waits";
@@ -85,7 +86,11 @@ function Console({ caller, onLeave }: { caller: Caller; onLeave: () => void }) {
             <a href={`#${name}`} aria-current={name === view ? "page" : undefined}>
               {name}
               {name === "alarms" && alarms > 0 && <span class="count">{alarms}</span>}
-              {name === "outputs" && !!health?.muted_outputs && <span class="count muted" title="Muted">{health.muted_outputs}</span>}
+              {name === "outputs" && !!health?.muted_outputs && (
+                <span class={`count muted ${health.pending_mutes ? "pending" : ""}`} title={countOfMutes(health.muted_outputs, health.pending_mutes)}>
+                  {health.muted_outputs}
+                </span>
+              )}
             </a>
           ))}
         </nav>

@@ -1,17 +1,41 @@
-// Which outputs are muted, in the words that every view uses.
+// Which outputs are muted, in the words that every view uses. One whose receiver has not confirmed that may be playing.
 import { Live } from "./live";
-import { Outputs } from "./types";
+import { Outputs, Telemetry } from "./types";
 import { range } from "./words";
 
-/** "muted" if all of `outputs` are, "3–4 muted" if only those are, and empty if none is. */
-export function muteOf({ telemetry }: Live, { receiver, output, channels }: Outputs) {
-  const parts = (telemetry.muted[receiver] ?? [])
-    .map(([first, count]) => [Math.max(first, output), Math.min(first + count, output + channels)])
+export const mutePending = "mute pending";
+
+type Runs = [first: number, end: number][];
+
+const runsAt = (lists: Telemetry["muted"], { receiver, output, channels }: Outputs): Runs =>
+  (lists[receiver] ?? [])
+    .map(([first, count]): Runs[0] => [Math.max(first, output), Math.min(first + count, output + channels)])
     .filter(([first, end]) => first < end);
-  if (parts.length === 0) return "";
-  if (parts[0][1] - parts[0][0] === channels) return "muted";
-  return `${parts.map(([first, end]) => range(first, end - first)).join(", ")} muted`;
+
+/** Each of `holes` lies within one of `runs`. */
+function without(runs: Runs, holes: Runs) {
+  const edges = [...runs, ...holes].flat().sort((one, other) => one - other);
+  return edges.flatMap((first, index): Runs => (index % 2 === 0 && first < edges[index + 1] ? [[first, edges[index + 1]]] : []));
 }
 
-export const mutedAt = ({ telemetry }: Live, receiver: string) =>
-  (telemetry.muted[receiver] ?? []).reduce((sum, [, count]) => sum + count, 0);
+/** "muted" or "mute pending" if that is true of all of `outputs`. Else such as "3–4 muted", or empty. */
+export function muteOf({ telemetry }: Live, outputs: Outputs) {
+  const words = (runs: Runs, state: string) => {
+    if (runs.length === 0) return [];
+    if (runs[0][1] - runs[0][0] === outputs.channels) return [state];
+    return [`${runs.map(([first, end]) => range(first, end - first)).join(", ")} ${state}`];
+  };
+  const pending = runsAt(telemetry.pending_mutes, outputs);
+  return [...words(without(runsAt(telemetry.muted, outputs), pending), "muted"), ...words(pending, mutePending)].join(", ");
+}
+
+/** `pending` counts some of those that are `muted`. */
+export function countOfMutes(muted: number, pending: number, count: (outputs: number) => string = String) {
+  if (pending === 0) return muted > 0 ? `${count(muted)} muted` : "";
+  return `${muted > pending ? `${muted - pending} muted, ` : ""}${pending} ${mutePending}`;
+}
+
+export function mutesAt({ telemetry }: Live, receivers: string[], count?: (outputs: number) => string) {
+  const sum = (lists: Telemetry["muted"]) => receivers.flatMap((it) => lists[it] ?? []).reduce((all, [, more]) => all + more, 0);
+  return countOfMutes(sum(telemetry.muted), sum(telemetry.pending_mutes), count);
+}

@@ -100,6 +100,8 @@ export interface Alarm {
 
 export interface Health {
   muted_outputs: number;
+  /** How many of those the receivers have not confirmed. */
+  pending_mutes: number;
   time: string | null;
   time_of_day_offset_s?: number;
   age_ms: number;
@@ -134,6 +136,7 @@ export interface Telemetry {
   loads: [down: number | null, up: number | null][];
   ailing: { receiver: string; output: number; severity: "unprotected" | "failing"; network: Network | null }[];
   muted: Record<string, [output: number, channels: number][] | undefined>;
+  pending_mutes: Telemetry["muted"];
   cleared: Alarm[];
   elections: { time: string | null; from: string | null; to: string }[];
 }
@@ -245,6 +248,7 @@ export interface Output {
   channel_label: string;
   delay_samples: number;
   muted: boolean;
+  mute_pending: boolean;
   gain_db: number;
   polarity: "normal" | "inverted";
   locked: boolean;

@@ -6,8 +6,8 @@
 
 **Cause.** The unmute asks the controller to hold a `pending` answer for a second, and the mute waits for that answer.
 
-**Fix.** None, for lack of time. The unmute's first try could ask for no wait.
+**Fix.** An unmute asks for no wait until it has been accepted.
 
-**Cost.** None.
+**Cost.** One more request for each unmute.
 
-**Test.** `test_a_mute_does_not_wait_for_the_outcome_of_an_unmute`, an expected failure.
+**Test.** `test_a_mute_does_not_wait_for_the_outcome_of_an_unmute`.

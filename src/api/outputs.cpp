@@ -60,6 +60,7 @@ Json view_of(const show::Show& show, const control::ListedDevice& device, int in
           {"channel_label", names.channel_label},
           {"delay_samples", output.delay_samples},
           {"muted", output.settings[Setting::mute] != 0},
+          {"mute_pending", output.is_mute_pending},
           {"gain_db", output.settings[Setting::gain] / 100.0},
           {"polarity", output.settings[Setting::polarity] != 0 ? "inverted" : "normal"},
           {"locked", output.settings[Setting::lock] != 0},
@@ -153,9 +154,13 @@ void serve_outputs(Service& service) {
   service.health_additions.emplace_back([&service](Json& health) {
     const auto is_muted = [](const control::ListedOutput& it) { return it.settings[Setting::mute] != 0; };
     std::int64_t muted = 0;
-    for (const control::ListedDevice& device : service.poller.survey().devices)
+    std::int64_t pending = 0;
+    for (const control::ListedDevice& device : service.poller.survey().devices) {
       muted += std::ranges::count_if(device.outputs, is_muted);
+      pending += std::ranges::count_if(device.outputs, &control::ListedOutput::is_mute_pending);
+    }
     health["muted_outputs"] = muted;
+    health["pending_mutes"] = pending;
   });
 }
 

@@ -61,11 +61,13 @@ Json ailing_routes(const show::Show& show, const alarms::Monitor& monitor) {
 }
 
 /// By receiver, each run of muted outputs as its first and its length.
-Json muted_outputs(const alarms::Survey& survey) {
+Json muted_outputs(const alarms::Survey& survey, bool only_pending) {
   Json muted = Json::object();
   for (const control::ListedDevice& device : survey.devices) {
     Json runs = Json::array();
-    const auto is_muted = [](const control::ListedOutput& it) { return it.settings[control::Setting::mute] != 0; };
+    const auto is_muted = [&](const control::ListedOutput& it) {
+      return only_pending ? it.is_mute_pending : it.settings[control::Setting::mute] != 0;
+    };
     const auto end = device.outputs.end();
     for (auto each = device.outputs.begin(); (each = std::find_if(each, end, is_muted)) != end;) {
       const auto first = std::exchange(each, std::find_if_not(each, end, is_muted));
@@ -165,7 +167,8 @@ Json view_of_telemetry(const show::Show& show, const StatusPoller& poller) {
           {"clocks", std::move(clocks)},
           {"loads", std::move(loads)},
           {"ailing", ailing_routes(show, poller.monitor())},
-          {"muted", muted_outputs(poller.survey())},
+          {"muted", muted_outputs(poller.survey(), false)},
+          {"pending_mutes", muted_outputs(poller.survey(), true)},
           {"cleared", std::move(cleared)},
           {"elections", std::move(elections)}};
 }

@@ -117,7 +117,11 @@ void print_health(const Json& health) {
   if (const Json unheard = health.value("unheard", Json::array()); !unheard.empty())
     fmt::print("  {:<11}  {}{} not been heard, and may know of more routes.\n", "note", text(unheard.front()),
                unheard.size() == 1 ? " has" : " and others have");
-  if (const int muted = health.value("muted_outputs", 0); muted > 0)
+  const int pending_mutes = health.value("pending_mutes", 0);
+  if (pending_mutes > 0)
+    fmt::print("  {:<11}  A mute is pending on {} output{}. `corvane output list` shows which.\n", "note",
+               pending_mutes, pending_mutes == 1 ? "" : "s");
+  if (const int muted = health.value("muted_outputs", 0) - pending_mutes; muted > 0)
     fmt::print("  {:<11}  {} output{} muted. `corvane output list` shows which.\n", "note", muted,
                muted == 1 ? " is" : "s are");
   if (const Json scene = health.value("scene", Json()); !scene.is_null())

@@ -58,6 +58,7 @@ struct ListedOutput {
   std::int32_t delay_samples = 0;
   bool is_pending = false;       ///< the receiver has not reported those settings yet
   std::uint32_t patched_by = 0;  ///< the tag_of() the last request to set its source
+  bool is_mute_pending = false;  ///< it is listed as muted, but the receiver's table does not say so yet
 };
 
 struct ListedDevice {

@@ -3,9 +3,8 @@
 import pytest
 from browser import chromium
 from live import eventually, sleep
-from patching import ask, patchable
+from patching import add, ask, patchable
 from test_console_handling import BE_PATIENT
-from test_successor_clients import is_open, should
 
 pytestmark = pytest.mark.rig
 
@@ -40,6 +39,10 @@ HOLD_THE_UNMUTE = """
     if (options?.body?.includes('"muted":false')) window.wasSent = answer.ok;
     return options?.body?.includes('"muted":false') && answer.ok && !url.includes("wait_ms=0") ? new Promise(() => {}) : answer;
   };"""
+
+PLACES_OF_CONTROLS = """
+  document.querySelector("main").scrollTo(0, 0);
+  return [...document.querySelectorAll("main :is(button, input)")].map((it) => it.getBoundingClientRect()).map((it) => [it.x, it.y, it.width]);"""
 
 
 @pytest.fixture
@@ -117,12 +120,57 @@ def test_an_unmute_waits_for_a_recall_whose_scene_could_not_be_read(desk):
     assert is_muted(api, 2)
 
 
-@is_open
 def test_a_mute_does_not_wait_for_the_outcome_of_an_unmute(desk):
     page, api = desk
     page.run(HOLD_THE_UNMUTE)
     unmute_all(page)
     page.until(lambda: page.run("return window.wasSent"))
     page.press("Mute array:1")
-    sleep(2)
-    should(is_muted(api, 1), "the mute has not been sent")
+    eventually(lambda: is_muted(api, 1))
+
+
+def test_a_mute_that_its_rack_has_not_confirmed_is_pending_in_every_view_and_tab(tmp_path):
+    def is_shown(page, banner, count, of_all):
+        page.until(lambda: page.texts(".banner .mutes") == [banner])
+        for place, marks in ("overview", ".mute-mark"), ("devices/array", "#mutes .mute-mark"), ("devices/array", "#routes .mute-mark"):
+            page.go(place)
+            page.until(lambda marks=marks: page.texts(marks) and all(each.endswith(of_all) for each in page.texts(marks)))
+        page.choose_crosspoint("main", "array")
+        page.shows("#crosspoint .mute-mark", of_all)
+        page.go("outputs/array")
+        page.until(lambda: page.texts("#outputs tr") and page.texts("#outputs .state").count("mute pending") == count)
+
+    with patchable(tmp_path) as (plant, api), chromium() as page:
+        api.acknowledged(add("main", "array"))
+        plant.fault("power-off", "node=array")
+        page.open(api.address.geturl() + "#outputs/array")
+        page.press("Mute these")
+        page.press("Mute now")
+        is_shown(page, "8 mute pending", 8, "mute pending")
+        assert "A mute is pending on 8 outputs" in plant.ask("status").stdout
+        page.driver.switch_to.new_window("tab")
+        page.open(api.address.geturl())
+        is_shown(page, "8 mute pending", 8, "mute pending")
+        page.driver.refresh()
+        is_shown(page, "8 mute pending", 8, "mute pending")
+        plant.fault("power-on", "node=array")
+        is_shown(page, "8 outputs muted", 0, "muted")
+
+
+def test_no_control_moves_under_a_finger_on_a_phone(tmp_path):
+    with patchable(tmp_path) as (plant, api), chromium(390, 720) as page:
+        page.open(api.address.geturl() + "#outputs/array")
+        page.shows("#verdict", "Protected")
+        page.button("Mute array:1")
+        places = page.run(PLACES_OF_CONTROLS)
+        page.type("[aria-label='Gain of array:1']", "-6")
+        page.shows("#outputs", "not sent")
+        assert page.run(PLACES_OF_CONTROLS) == places
+        page.press("Set the gain of array:1")
+        page.shows("#news", "Gain of array:1: acknowledged")
+        assert page.run(PLACES_OF_CONTROLS) == places and not is_muted(api, 1)
+        plant.fault("power-off", "node=array")
+        page.press("Mute array:1")
+        for part, text in ("#outputs", "unconfirmed"), ("#outputs", "mute pending"), ("#news", "pending, "), (".banner p", "array"):
+            page.shows(part, text)
+        assert page.run(PLACES_OF_CONTROLS) == places

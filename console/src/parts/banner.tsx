@@ -1,5 +1,6 @@
 // The one line that answers "is the show safe?". It is above every view.
 import { useEffect } from "preact/hooks";
+import { countOfMutes } from "../mutes";
 import { Tone } from "../tones";
 import { Health } from "../types";
 import { counted, lasted, number, someOf } from "../words";
@@ -51,8 +52,8 @@ export function Banner({ health, staleMs }: { health?: Health; staleMs: number |
         {why} {leader && /^https?:/.test(leader) && <a href={leader}>Go to the leader</a>}
       </p>
       {!!fresh?.muted_outputs && (
-        <a class="mutes" href="#outputs/:muted">
-          {counted(fresh.muted_outputs, "output")} muted
+        <a class={`mutes ${fresh.pending_mutes ? "pending" : ""}`} href="#outputs/:muted">
+          {countOfMutes(fresh.muted_outputs, fresh.pending_mutes, (outputs) => counted(outputs, "output"))}
         </a>
       )}
       {warnings.length > 0 && (

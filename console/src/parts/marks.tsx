@@ -1,5 +1,6 @@
 // The marks for states and for networks. Each has a shape and a word of its own, so colour only ever repeats them.
 import { ComponentChildren } from "preact";
+import { mutePending } from "../mutes";
 import { Tone } from "../tones";
 import { Network } from "../types";
 
@@ -33,4 +34,5 @@ export const Net = ({ network }: { network: Network }) => (
   </span>
 );
 
-export const Muted = ({ words }: { words: string }) => (words ? <span class="mute-mark">{words}</span> : null);
+export const Muted = ({ words }: { words: string }) =>
+  words ? <span class={`mute-mark ${words.endsWith(mutePending) ? "pending" : ""}`}>{words}</span> : null;

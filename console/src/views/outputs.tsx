@@ -4,6 +4,7 @@ import "../style/outputs.css";
 import { useState } from "preact/hooks";
 import { usePoll } from "../api";
 import { Live } from "../live";
+import { mutePending } from "../mutes";
 import { State } from "../parts/marks";
 import { Output } from "../types";
 import { counted, pageOf, samplesIn } from "../words";
@@ -29,8 +30,15 @@ function outputsAt({ receiver, output, channels = 1 }: Place, { plant }: Live) {
 const set = (changes: Changes, label: string, ...edits: object[]) =>
   changes.send({ label, path: "/outputs", body: { edits }, queue: edits.every((it) => "muted" in it) ? "mutes" : "settings" });
 
-function Gain({ name, output, onSet }: { name: string; output: Output; onSet: (decibels: number) => void }) {
-  const [typed, setTyped] = useState<string | null>(null);
+interface GainProps {
+  name: string;
+  output: Output;
+  typed: string | null;
+  setTyped: (text: string | null) => void;
+  onSet: (decibels: number) => void;
+}
+
+function Gain({ name, output, typed, setTyped, onSet }: GainProps) {
   const submit = (event: Event) => (event.preventDefault(), typed !== null && onSet(+typed), setTyped(null));
   return (
     <form class="gain" onSubmit={submit}>
@@ -48,7 +56,6 @@ function Gain({ name, output, onSet }: { name: string; output: Output; onSet: (d
       <button disabled={typed === null} aria-label={`Set the gain of ${name}`}>
         Set dB
       </button>
-      {typed !== null && +typed !== output.gain_db && <State tone="pending">not sent: it is {output.gain_db}</State>}
     </form>
   );
 }
@@ -56,6 +63,7 @@ function Gain({ name, output, onSet }: { name: string; output: Output; onSet: (d
 function Row({ output, changes }: { output: Output; changes: Changes }) {
   const name = `${output.receiver}:${output.output}`;
   const place = { receiver: output.receiver, output: output.output };
+  const [typed, setTyped] = useState<string | null>(null);
   const isWatched = output.silence_alarm_s > 0 || output.clipping_alarm;
   const isInverted = output.polarity === "inverted";
   const toggle = (word: string, isOn: boolean, edit: object, disabled = false) => (
@@ -77,7 +85,7 @@ function Row({ output, changes }: { output: Output; changes: Changes }) {
       queue: "settings",
     });
   return (
-    <tr>
+    <tr class={output.mute_pending ? "mute-pending" : undefined}>
       <td class="strong">
         <a href={pageOf(output.receiver)}>{name}</a>
         {output.label && <small class="wraps" dir="auto"> {output.label}</small>}
@@ -88,17 +96,19 @@ function Row({ output, changes }: { output: Output; changes: Changes }) {
         {output.delay_samples > 0 && <span class="dim">, {(output.delay_samples / samplesIn.ms).toFixed(2)} ms</span>}
       </td>
       <td class="states">
-        {output.standing !== "confirmed" && (
+        {output.mute_pending && <State tone="pending">{mutePending}</State>}
+        {output.standing !== "confirmed" && !(output.mute_pending && output.standing === "pending") && (
           <State tone={output.standing === "pending" ? "pending" : "unknown"}>{output.standing}</State>
         )}
         {(output.silent || output.clipping) && <State tone="warning">{output.silent ? "silent" : "clipping"}</State>}
+        {typed !== null && +typed !== output.gain_db && <State tone="pending">not sent: it is {output.gain_db}</State>}
       </td>
       <td class="controls">
         <div class="bar">
           {output.kind === "audio" && (
             <>
               {toggle("Mute", output.muted, { muted: !output.muted })}
-              <Gain name={name} output={output} onSet={(gain_db) => set(changes, `Gain of ${name}`, { ...place, gain_db })} />
+              <Gain {...{ name, output, typed, setTyped }} onSet={(gain_db) => set(changes, `Gain of ${name}`, { ...place, gain_db })} />
               {toggle("Invert", isInverted, { polarity: isInverted ? "normal" : "inverted" }, output.locked)}
               <button aria-label={`Tone ${name}`} aria-pressed={output.tone} disabled={output.locked && !output.tone} onClick={toggleTone}>
                 Tone

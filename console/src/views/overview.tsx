@@ -2,7 +2,7 @@
 import { usePoll } from "../api";
 import { faultOfHost, faultOfSwitch, isBeyondBreak, tonesOfHosts } from "../faults";
 import { Live } from "../live";
-import { mutedAt } from "../mutes";
+import { mutesAt } from "../mutes";
 import { AlarmRow } from "../parts/alarm_card";
 import { Icon, Muted, Net, State } from "../parts/marks";
 import { RoutePlots } from "../parts/route_plots";
@@ -66,13 +66,12 @@ const linkTo = ({ name, role }: Node) =>
 /** Filled where the fault is, and outlined where it is only felt. */
 function Chip({ live, host, tone }: { live: Live; host: Node; tone: Tone }) {
   const fault = faultOfHost(live, host.name);
-  const muted = mutedAt(live, host.name);
   return (
     <a class={`chip ${tone} ${fault ? "filled" : ""}`} href={linkTo(host)}>
       {tone !== "good" && <Icon tone={tone} />}
       {host.name}
       {fault && `: ${fault[1]}`}
-      <Muted words={muted > 0 ? `${muted} muted` : ""} />
+      <Muted words={mutesAt(live, [host.name])} />
     </a>
   );
 }
@@ -135,13 +134,13 @@ function ZoneStrip({ live, toneOf }: { live: Live; toneOf: (host: string) => Ton
 
 function ZoneCard({ live, zone, toneOf }: { live: Live; zone: Zone; toneOf: (host: string) => Tone }) {
   const [tone, words] = stateOf(live, zone, toneOf);
-  const muted = zone.hosts.reduce((sum, { name }) => sum + mutedAt(live, name), 0);
+  const mutes = mutesAt(live, zone.hosts.map(({ name }) => name), (outputs) => counted(outputs, "output"));
   return (
     <section class={`zone card ${tone}`}>
       <h2>
         {zone.name}
-        {(muted === 0 || tone !== "good") && <State tone={tone}>{words}</State>}
-        <Muted words={muted > 0 ? `${counted(muted, "output")} muted` : ""} />
+        {(!mutes || tone !== "good") && <State tone={tone}>{words}</State>}
+        <Muted words={mutes} />
       </h2>
       <table hidden={zone.racks.length === 0}>
         <tr>

@@ -175,7 +175,10 @@ std::vector<ListedOutput> list_settings(const Outputs& outputs, const Outputs& r
   for (const OutputState& output : outputs) {
     const OutputSettings settings = settings_of(output);
     const bool is_pending = listed.size() < reported.size() && settings_of(reported[listed.size()]) != settings;
-    listed.push_back({settings, static_cast<std::int32_t>(output.delay()), is_pending, output.patched_by()});
+    const bool is_mute_pending =
+        is_pending && settings[Setting::mute] > settings_of(reported[listed.size()])[Setting::mute];
+    listed.push_back(
+        {settings, static_cast<std::int32_t>(output.delay()), is_pending, output.patched_by(), is_mute_pending});
   }
   return listed;
 }
@@ -201,7 +204,7 @@ void list_held_mutes(const Status& status, std::vector<ListedOutput>& listed) {
   for (const media::OutputId output : status.held_mutes) {
     if (output >= listed.size()) continue;
     listed[output].settings[Setting::mute] = 1;
-    listed[output].is_pending = true;
+    listed[output].is_pending = listed[output].is_mute_pending = true;
   }
 }
 

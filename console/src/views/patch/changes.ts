@@ -216,7 +216,9 @@ async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>)
       if (mine.isGivenUp && !mine.accepted) return report("not acknowledged", `given up: ${mine.wait?.why ?? "no answer"}`);
       const sent = { ...request, ticket: mine.ticket ?? "none", switched_off: mine.switchedOff };
       if (mine.mayRemove) sent.may_remove = [...(request.may_remove ?? []), ...mine.mayRemove];
-      const reply = await ask<Reply>(`${path}?wait_ms=1000`, { method, body: sent, patienceMs });
+      // A later mute waits until an unmute is accepted, so the news of that must not be held back for its outcome.
+      const waitMs = mine.change.queue === "mutes" && !isMute(mine.change) && !mine.accepted ? 0 : 1000;
+      const reply = await ask<Reply>(`${path}?wait_ms=${waitMs}`, { method, body: sent, patienceMs });
       await onAccepted?.(reply);
       onAccepted = undefined;
       mine.accepted = true;
