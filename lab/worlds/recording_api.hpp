@@ -48,6 +48,9 @@ class RecordingApi final : public control::ControllerApi {
   bool lead() override;
   std::size_t mute_without_leader(const control::Request& request, std::optional<control::ShowVersion> up_to) override;
   void run_long_work_with(control::LongWorkRunner runner) override { desk_.run_long_work_with(std::move(runner)); }
+  void run_long_work(const std::function<void()>& work) const override { desk_.run_long_work(work); }
+  bool is_sending_scene() const override { return desk_.is_sending_scene(); }
+  Duration lead_of_version(Duration least) const override { return desk_.lead_of_version(least); }
   std::size_t mute_ahead(const control::Request& request, std::optional<control::ShowVersion> up_to) override;
   bool order(NodeId node, control::Order order) override;
   void keep_memo(const std::string& name, std::optional<std::string> text) override {

@@ -64,8 +64,11 @@ Result<> Access::replace_tokens(const std::string& text, const std::filesystem::
     std::istringstream words{std::string(line)};
     for (std::string word; words >> word && !word.starts_with('#');) written.insert(digest_of(word));
   }
-  std::erase_if(holders_, [&](const auto& holder) { return !written.contains(holder.first); });
-  return parse(text, file).map([&](Holders holders) { holders_ = std::move(holders); });
+  Holders kept = *holders_;
+  std::erase_if(kept, [&](const auto& holder) { return !written.contains(holder.first); });
+  Result<> parsed = parse(text, file).map([&](Holders holders) { kept = std::move(holders); });
+  std::atomic_store(&holders_, std::make_shared<const Holders>(std::move(kept)));
+  return parsed;
 }
 
 Result<Access::Holders> Access::parse(const std::string& text, const std::filesystem::path& file) {
@@ -104,7 +107,8 @@ Caller Access::identify(const http::Fields& headers) const {
   if (!has_tokens()) return {Role::operator_};
   // Comparing digests takes a time that says nothing about the token.
   const Digest digest = digest_of(token_in(headers));
-  for (const auto& [known, caller] : holders_) {
+  const std::shared_ptr<const Holders> holders = std::atomic_load(&holders_);
+  for (const auto& [known, caller] : *holders) {
     if (known == digest) return caller;
   }
   return {};

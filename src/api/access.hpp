@@ -3,6 +3,7 @@
 
 #include <array>
 #include <filesystem>
+#include <memory>
 #include <vector>
 
 #include "http/message.hpp"
@@ -67,7 +68,7 @@ class Access {
   using Holders = std::vector<std::pair<Digest, Caller>>;
   static Result<Holders> parse(const std::string& text, const std::filesystem::path& file);
 
-  Holders holders_;
+  std::shared_ptr<const Holders> holders_ = std::make_shared<Holders>();  ///< replaced atomically
   bool has_tokens_ = false;  ///< still true when the last has been revoked
   bool trusts_every_user_ = false;
   std::vector<http::Address> peers_;

@@ -14,7 +14,7 @@ class BackgroundQueue {
   /// Of one caller, in one lane.
   static constexpr int kMostWaiting = 8;
 
-  explicit BackgroundQueue(http::Server& server) : server_(server) {}
+  explicit BackgroundQueue(http::Executor& server) : server_(server) {}
 
   bool has_room_for(const Call& call) const;
 
@@ -32,7 +32,7 @@ class BackgroundQueue {
   static Lane lane_of(const Call& call) { return call.only_reads ? Lane() : Lane(call.caller.name); }
   void start_next();
 
-  http::Server& server_;
+  http::Executor& server_;
   std::map<Lane, std::deque<Job>> lanes_;  ///< a job stays until it is done
   Lane last_served_;
 };

@@ -46,13 +46,15 @@ int status_of(const Reply& reply) {
 std::string with_suggestion(const show::Show& show, const std::string& reason) {
   const std::optional<control::UnknownName> unknown = control::UnknownName::in(reason);
   if (!unknown) return reason;
-  if (unknown->kind == control::UnknownName::Kind::stream)
-    return reason + "; " + show::suggestion(unknown->name, show::names_of(show.streams));
-  std::vector<std::string_view> receivers;
-  for (const show::Node& node : show.nodes) {
-    if (node.outputs > 0) receivers.push_back(node.name);
+  const bool is_of_stream = unknown->kind == control::UnknownName::Kind::stream;
+  std::vector<std::string_view> names;
+  for (const show::Stream& stream : show.streams) {
+    if (is_of_stream && !stream.removed) names.push_back(stream.name);
   }
-  return reason + "; " + show::suggestion(unknown->name, receivers);
+  for (const show::Node& node : show.nodes) {
+    if (!is_of_stream && !node.removed && node.outputs > 0) names.push_back(node.name);
+  }
+  return reason + "; " + show::suggestion(unknown->name, names);
 }
 
 Urgency urgency_of(const control::Request& request) {
@@ -66,7 +68,7 @@ Urgency urgency_of(const control::Request& request) {
 
 class Changes {
  public:
-  explicit Changes(Service& service) : service_(service) {}
+  explicit Changes(ServiceThread& service) : service_(service) {}
 
   void submit(const Call& call, control::Request request) {
     const auto sent = std::make_shared<const control::Request>(std::move(request));
@@ -132,7 +134,7 @@ class Changes {
                         std::optional<control::ShowVersion>& checked) const {
     if (call.caller.role >= Role::operator_) return true;
     checked = service_.version;
-    return service_.version != 0 && check_zones(call.caller, request, service_.show);
+    return service_.version != 0 && check_zones(call.caller, request, *service_.model);
   }
 
   ControllerQueue::MuteAhead ahead_of(const Call& call, const std::shared_ptr<const control::Request>& request) const {
@@ -165,7 +167,7 @@ class Changes {
   void submit_for_guest(const Call& call, const std::shared_ptr<const control::Request>& request) {
     wait_of(call, 0);  // It may throw only while the router is calling.
     const auto check_and_submit = [this, call, request] {
-      if (const Result<> allowed = check_zones(call.caller, *request, service_.show); !allowed)
+      if (const Result<> allowed = check_zones(call.caller, *request, *service_.model); !allowed)
         return call.refuse(403, allowed.error().message);
       const auto submission = [request, checked = service_.version](control::ControllerApi& desk) {
         if (desk.show()->version == checked && !desk.may_have_old_show()) return desk.submit(*request);
@@ -177,7 +179,7 @@ class Changes {
   }
 
   void answer(const Call& call, Reply reply, const Json& rest = Json::object()) const {
-    if (reply.refusal == control::Refusal::unknown_name) reply.reason = with_suggestion(service_.listed, reply.reason);
+    if (reply.refusal == control::Refusal::unknown_name) reply.reason = with_suggestion(*service_.model, reply.reason);
     Json view = view_of(reply);
     view.update(rest);
     if (reply.wait == control::Wait::sides_changed) view["code"] = kSidesChangedCode;
@@ -215,7 +217,7 @@ class Changes {
     if (const auto held = held_.extract(key)) look_up(held.mapped(), held.key().first, 0s, 503, waited);
   }
 
-  Service& service_;
+  ServiceThread& service_;
   std::map<Key, Call> held_;
   std::uint64_t calls_ = 0;
 };
@@ -231,16 +233,18 @@ void serve_changes(Service& service) {
   const auto changes = std::make_shared<Changes>(service);
   service.submit = [changes](const Call& call, const auto& submission) { changes->submit_with(call, submission); };
   service.send_reply = std::bind_front(&Changes::answer_now, changes);
+  const auto quick = std::make_shared<Changes>(service.front);
+  service.front.controller_queue.subscribe([quick](const control::Event& event) { quick->hear(event); });
   const auto add = [&](const char* method, const char* path, auto* read, Role needs = Role::operator_) {
-    const auto serve = [&service, changes, read](const Call& call, std::string_view body) {
-      if (body.size() <= kLongestQuickBody) return changes->submit(call, read(call, body));
-      service.in_background(
+    const auto serve = [&front = service.front, quick, read](const Call& call, std::string_view body) {
+      if (body.size() <= kLongestQuickBody) return quick->submit(call, read(call, body));
+      front.in_background(
           call,
           [read, head = Call{.parameters = call.parameters, .caller = call.caller},
            text = std::string(body)](const show::Show&) { return read(head, text); },
-          [changes, call](auto request) { changes->submit(call, std::move(request)); });
+          [quick, call](auto request) { quick->submit(call, std::move(request)); });
     };
-    service.router.add({method, path, needs, serve});
+    service.router.add({.method = method, .path = path, .needs = needs, .handler = serve, .is_quick = true});
   };
   add("POST", "/api/v1/routes", read_patch, Role::guest);
   add("PUT", "/api/v1/scenes/{name}", read_save);

@@ -34,10 +34,13 @@ void ControllerQueue::add(Errand errand) {
   wake();
 }
 
-std::optional<ControllerQueue::Errand> ControllerQueue::take(const std::function<bool()>& must_wait, bool only_mutes) {
+std::optional<ControllerQueue::Errand> ControllerQueue::take(const std::function<bool()>& must_wait, Urgency least) {
   const std::unique_lock lock(mutex_, std::try_to_lock);
-  if (!lock || waiting_.empty() || (only_mutes && waiting_.front().urgency != Urgency::mute) || must_wait())
+  if (!lock || waiting_.empty() || must_wait()) return std::nullopt;
+  if (waiting_.front().urgency < least) {
+    was_held_back_ = true;
     return std::nullopt;
+  }
   Errand errand = std::move(waiting_.front());
   waiting_.pop_front();
   if (errand.urgency == Urgency::follow_up) --follow_ups_;
@@ -59,23 +62,29 @@ void ControllerQueue::pass_on_show(const control::ControllerApi& desk) {
   if (std::exchange(show_, show) != show) server_.post([this, show] { on_show_(*show); });
 }
 
-void ControllerQueue::attend(control::ControllerApi& desk, const std::function<bool()>& must_wait) {
-  if (!std::exchange(subscribed_, true)) {
-    desk.subscribe([this, &desk](const control::Event& event) {
-      pass_on_show(desk);
-      server_.post([this, event] {
-        for (const auto& listener : listeners_) listener(event);
-      });
+void ControllerQueue::listen_to(control::ControllerApi& desk) {
+  if (std::exchange(subscribed_, true)) return;
+  desk.subscribe([this, &desk](const control::Event& event) {
+    pass_on_show(desk);
+    server_.post([this, event] {
+      for (const auto& listener : listeners_) listener(event);
     });
-  }
+  });
+}
+
+bool ControllerQueue::attend(control::ControllerApi& desk, const std::function<bool()>& must_wait, bool has_muted) {
+  listen_to(desk);
   const auto until = std::chrono::steady_clock::now() + kShareOfATurn;
-  // A mute leaves in the turn that follows, so no long question may come between.
-  bool has_muted = false;
-  while (const std::optional<Errand> errand = take(must_wait, has_muted)) {
+  const Urgency least = desk.is_sending_scene() ? Urgency::unmute : Urgency::follow_up;
+  while (const std::optional<Errand> errand = take(must_wait, has_muted ? Urgency::mute : least)) {
     errand->run(desk);
     has_muted = errand->urgency == Urgency::mute;
-    if (std::chrono::steady_clock::now() >= until) return wake_();
+    if (std::chrono::steady_clock::now() < until) continue;
+    wake_();
+    break;
   }
+  if (std::exchange(was_held_back_, false) && has_muted) wake_();
+  return has_muted;
 }
 
 }  // namespace corvane::api

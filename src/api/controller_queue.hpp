@@ -1,4 +1,4 @@
-// The only way between the server's thread and the controller's. Neither ever waits for the other's work.
+// The only way between one of the server's threads and the controller's. Neither ever waits for the other's work.
 #pragma once
 
 #include <deque>
@@ -21,7 +21,7 @@ class ControllerQueue {
   using MuteAhead = std::function<void(control::ControllerApi&)>;
 
   /// `on_show` is called on the server's thread, before the first result or event from that version of the show.
-  ControllerQueue(http::Server& server, ShowListener on_show) : server_(server), on_show_(std::move(on_show)) {}
+  ControllerQueue(http::Executor& server, ShowListener on_show) : server_(server), on_show_(std::move(on_show)) {}
 
   /// Has `question` put to the desk on the controller's thread, and then `use` given the result on the server's.
   /// A question should only copy. Results and events arrive in the order in which they happened.
@@ -48,8 +48,11 @@ class ControllerQueue {
   void wake_with(const std::function<void()>& wake);
 
   /// On the controller's thread, before each turn. `must_wait` is asked after each question has come, and holds it
-  /// back.
-  void attend(control::ControllerApi& desk, const std::function<bool()>& must_wait);
+  /// back. A mute leaves in the turn that follows, so no long question comes after one: returns whether it `has_muted`.
+  bool attend(control::ControllerApi& desk, const std::function<bool()>& must_wait, bool has_muted = false);
+
+  /// On the controller's thread. The first attend() does so too.
+  void listen_to(control::ControllerApi& desk);
 
   /// On the controller's thread, while another does its long work. Each goes once.
   void send_mutes_ahead(control::ControllerApi& desk);
@@ -62,10 +65,10 @@ class ControllerQueue {
   };
 
   void add(Errand errand);
-  std::optional<Errand> take(const std::function<bool()>& must_wait, bool only_mutes);
+  std::optional<Errand> take(const std::function<bool()>& must_wait, Urgency least);
   void pass_on_show(const control::ControllerApi& desk);
 
-  http::Server& server_;
+  http::Executor& server_;
   ShowListener on_show_;
   std::shared_ptr<const control::StoredShow> show_;  ///< the last that was passed on
   std::mutex mutex_;
@@ -75,6 +78,7 @@ class ControllerQueue {
   std::vector<std::function<void(const control::Event&)>> listeners_;
   std::uint64_t asked_ = 0;
   bool subscribed_ = false;
+  bool was_held_back_ = false;
 };
 
 }  // namespace corvane::api

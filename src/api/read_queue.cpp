@@ -18,7 +18,7 @@ void ReadQueue::handle(http::Request request, std::shared_ptr<http::Responder> r
     return router_.handle(std::move(request), std::move(responder));
   std::deque<Read>& reads = waiting_[router_.access().identify(request.headers).name];
   if (reads.size() >= kMostWaiting) {
-    return responder->respond(error(429, fmt::format("{} of your requests are waiting already", kMostWaiting)));
+    return responder->respond(error_response(429, fmt::format("{} of your requests are waiting already", kMostWaiting)));
   }
   reads.push_back({std::move(request), std::move(responder)});
   if (!serving_) serve_next();
@@ -38,7 +38,11 @@ void ReadQueue::serve_next() {
     server_.after(processor_time_of_thread() - began, [this] { serve_next(); });
   };
   const std::uint64_t asked = controller_queue_.questions_asked();
-  router_.handle(std::move(read.request), std::move(read.responder));
+  if (read.responder->has_gone()) {
+    read.responder->respond(error_response(503, kClientHasGone));
+  } else {
+    router_.handle(std::move(read.request), std::move(read.responder));
+  }
   if (controller_queue_.questions_asked() == asked) return rest();
   // Answers come in order, so this one comes after the read's own has been used.
   controller_queue_.ask([](control::ControllerApi&) { return true; }, rest);

@@ -11,18 +11,15 @@ namespace corvane::api {
 
 /// Every other method goes straight to the router. A change therefore waits behind one read at most, both on the
 /// server's thread and on the controller's. Callers take turns, and reads get half of the server's time at most.
-class ReadQueue final : public http::Site {
+class ReadQueue {
  public:
   /// For each caller. One more is refused with 429.
   static constexpr std::size_t kMostWaiting = 128;
 
-  ReadQueue(Router& router, http::Server& server, ControllerQueue& controller_queue)
+  ReadQueue(Router& router, http::Executor& server, ControllerQueue& controller_queue)
       : router_(router), server_(server), controller_queue_(controller_queue) {}
 
-  std::optional<http::Response> screen(const http::Request& head) override { return router_.screen(head); }
-  std::size_t longest_body(const http::Request& head) override { return router_.longest_body(head); }
-  void handle(http::Request request, std::shared_ptr<http::Responder> responder) override;
-  http::Response error(int status, std::string_view why) override { return router_.error(status, why); }
+  void handle(http::Request request, std::shared_ptr<http::Responder> responder);
 
  private:
   struct Read {
@@ -33,7 +30,7 @@ class ReadQueue final : public http::Site {
   void serve_next();
 
   Router& router_;
-  http::Server& server_;
+  http::Executor& server_;
   ControllerQueue& controller_queue_;
   std::map<std::string, std::deque<Read>> waiting_;  ///< by the caller's name
   std::string last_served_;

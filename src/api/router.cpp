@@ -141,6 +141,12 @@ std::size_t Router::longest_body(const http::Request& head) {
   return (*find(head, unused))->longest_body;
 }
 
+bool Router::is_quick(const http::Request& head) const {
+  http::Fields unused;
+  const auto endpoint = find(head, unused);
+  return endpoint && (*endpoint)->is_quick;
+}
+
 void Router::handle(http::Request request, std::shared_ptr<http::Responder> responder) {
   if (access_.is_from_peer(request.headers))
     responder = std::make_shared<http::ResponseFilter>(std::move(responder), readable_elsewhere);

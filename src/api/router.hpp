@@ -15,7 +15,9 @@ struct BadRequest {
   std::string why;
 };
 
-/// One request on its way through a handler. Copy it to answer later, always on the server's thread.
+inline constexpr char kClientHasGone[] = "the connection was closed while the request waited";
+
+/// One request on its way through a handler. Copy it to answer later, always on the handler's thread.
 struct Call {
   std::string target;
   http::Fields parameters;  ///< of the path and of the query, decoded
@@ -38,6 +40,7 @@ struct Endpoint {
   Role needs = Role::operator_;
   Handler handler;
   std::size_t longest_body = http::kLongestBody;
+  bool is_quick = false;  ///< it runs on the server's own thread, which reads mutes. See Service
 };
 
 class Router final : public http::Site {
@@ -56,6 +59,8 @@ class Router final : public http::Site {
   void add_file(std::string path, std::string_view name, std::string_view content);
 
   const std::vector<Endpoint>& endpoints() const { return endpoints_; }
+
+  bool is_quick(const http::Request& head) const;
 
   /// Serves a caller who is known by other means than a token.
   void handle_for(Caller caller, const http::Request& request, std::shared_ptr<http::Responder> responder) const;

@@ -1,11 +1,9 @@
 #include "api/service.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include "api/embedded.hpp"
 #include "api/request_body.hpp"
 #include "api/transport.hpp"
-#include "show/document.hpp"
+#include "http/response_relay.hpp"
 #include "show/revise.hpp"
 
 namespace corvane::api {
@@ -17,18 +15,6 @@ Json text_or_null(const std::string& text) { return text.empty() ? Json() : Json
 template <class Thing>
 void keep_length(const std::vector<Thing>& before, std::vector<Thing>& after) {
   while (after.size() < before.size()) after.emplace_back(before[after.size()]).removed = true;
-}
-
-/// Where `next` has the controller of that `name`. `before` is the node at its last position, which is another one if
-/// the last version lacked it. A file that has lost its `was` gives it another uid, but the right name.
-std::optional<NodeId> home_in(const show::Show& next, const show::Node& before, const std::string& name) {
-  auto self = before.name == name ? std::ranges::find(next.nodes, before.uid, &show::Node::uid) : next.nodes.end();
-  if (self == next.nodes.end()) {
-    self = std::ranges::find_if(next.nodes, [&](const show::Node& it) {
-      return it.role == show::Role::controller && it.name == name && !it.removed;
-    });
-  }
-  return self == next.nodes.end() ? std::nullopt : std::optional(static_cast<NodeId>(self - next.nodes.begin()));
 }
 
 void serve_index(Service& service) {
@@ -65,17 +51,20 @@ void serve_lead(Service& service) {
 
 }  // namespace
 
-Service::Service(const show::Show& file, NodeId node, std::unique_ptr<http::Server> listener, Access access,
-                 ShowLog log, std::function<assembly::StoreNotice()> notice)
-    : show(file),
-      listed(file),
-      server(std::move(listener)),
-      controller_queue(*server, [this](const control::StoredShow& stored) { follow(stored); }),
+Service::Service(const show::Show& file, NodeId node, std::unique_ptr<http::Server> opened, Access access, ShowLog log,
+                 const std::function<assembly::StoreNotice()>& notice)
+    : Service(std::make_shared<const show::Show>(file), node, std::move(opened), std::move(access), std::move(log),
+              notice) {}
+
+Service::Service(const std::shared_ptr<const show::Show>& file, NodeId node, std::shared_ptr<http::Server> opened,
+                 Access access, ShowLog log, const std::function<assembly::StoreNotice()>& notice)
+    : ServiceThread({opened, &opened->second_thread()}, file, node, notice, [this] { follow_show(); }),
+      show(*file),
+      listed(*file),
+      listener(std::move(opened)),
+      front(listener, file, node, notice),
       router(std::move(access)),
-      poller(show, node, *server, controller_queue),
-      home_(node),
-      name_(file.nodes[node].name),
-      notice_(std::move(notice)) {
+      poller(show, node, *server, controller_queue) {
   serve_index(*this);
   serve_lead(*this);
   serve_changes(*this);
@@ -100,40 +89,36 @@ Service::Service(const show::Show& file, NodeId node, std::unique_ptr<http::Serv
   for (const EmbeddedFile& each : embedded_files()) router.add_file(each.path, each.name, each.content);
 }
 
-void Service::follow(const control::StoredShow& stored) {
-  Result<show::Show> next = show::from_document(stored.document);
-  if (!next)
-    return spdlog::error("the API cannot read version {} of the show: {}", stored.version, next.error().message);
-  listed = without_removed(*next);
-  version = stored.version;
-  if (const std::optional<NodeId> home = home_in(*next, show.nodes[home_], name_)) {
-    home_ = *home;
-    name_ = next->nodes[home_].name;
-  }
-  keep_length(show.nodes, next->nodes);
-  keep_length(show.links, next->links);
-  keep_length(show.streams, next->streams);
-  show = std::move(*next);
-  poller.follow_show(home_);
-  for (const auto& listener : show_listeners_) listener();
+void Service::follow_show() {
+  listed = without_removed(*model);
+  show::Show next = *model;
+  keep_length(show.nodes, next.nodes);
+  keep_length(show.links, next.links);
+  keep_length(show.streams, next.streams);
+  show = std::move(next);
+  poller.follow_show(home());
+  for (const auto& follow : show_listeners_) follow();
 }
 
-void Service::send_to_leader(const Call& call, const control::Leadership& leadership) const {
-  const std::string leader = notice_().leader;
-  http::Response response;
-  if (!leader.empty()) {
-    response = json_response(
-        307, {{"error", fmt::format("{} is standing by; the leader is at {}", name_, leader)}, {"leader", leader}});
-    response.headers["location"] = leader + call.target;
-  } else {
-    const char* how =
-        leadership.standby == control::Leadership::Standby::none ? "cannot use its store" : "is standing by";
-    response = error_response(503, leadership.trouble.empty()
-                                       ? name_ + " does not lead just now, and knows of nobody who does; try again"
-                                       : fmt::format("{} {}: {}", name_, how, leadership.trouble));
-    response.headers.emplace("retry-after", "1");
-  }
-  call.responder->respond(std::move(response));
+void Service::handle(http::Request request, std::shared_ptr<http::Responder> responder) {
+  if (router.is_quick(request)) return router.handle(std::move(request), std::move(responder));
+  server->post([this, request = std::move(request),
+                relay = std::make_shared<http::ResponseRelay>(std::move(responder), *listener)]() mutable {
+    reads_.handle(std::move(request), std::move(relay));
+  });
+}
+
+void Service::attend(control::ControllerApi& desk) {
+  // First, so that this thread has an event before the front's client can ask about it.
+  controller_queue.listen_to(desk);
+  const auto must_wait = [&] { return !notice_().may_lead && desk.leadership().leading; };
+  const bool has_muted = front.controller_queue.attend(desk, must_wait);
+  controller_queue.attend(desk, must_wait, has_muted);
+}
+
+void Service::wake_with(const std::function<void()>& wake) {
+  front.controller_queue.wake_with(wake);
+  controller_queue.wake_with(wake);
 }
 
 control::Leadership Service::leadership() const {

@@ -5,13 +5,10 @@
 
 #include <map>
 
-#include "api/background_queue.hpp"
-#include "api/controller_queue.hpp"
 #include "api/read_queue.hpp"
-#include "api/router.hpp"
+#include "api/service_thread.hpp"
 #include "api/show_log.hpp"
 #include "api/status_poller.hpp"
-#include "assembly/controller_services.hpp"
 #include "wire/sdp.hpp"
 
 namespace corvane::api {
@@ -19,104 +16,33 @@ namespace corvane::api {
 /// Of a request that carries a show file: the longest file, with its quotes and line ends escaped.
 inline constexpr std::size_t kLongestShowBody = 40 << 20;
 
-class Service {
+/// It has two threads. The server's own, the `front`, reads every request, and serves only the changes that a show
+/// cannot wait for. Nothing there grows with the plant. Every other handler runs on the second, and so does all of this
+/// class that does not say otherwise. See journal/edits-at-scale.md.
+class Service : public ServiceThread, private http::Site {
  public:
-  /// `file` is the show until the controller has read its store. `notice` is called on the server's thread.
-  Service(const show::Show& file, NodeId node, std::unique_ptr<http::Server> listener, Access access, ShowLog log,
-          std::function<assembly::StoreNotice()> notice);
-  ~Service() { server->stop(); }
+  /// `file` is the show until the controller has read its store. `notice` is called on any thread.
+  Service(const show::Show& file, NodeId node, std::unique_ptr<http::Server> opened, Access access, ShowLog log,
+          const std::function<assembly::StoreNotice()>& notice);
+  ~Service() override { listener->stop(); }
 
   /// Once every endpoint has been added.
-  void start() { server->start(reads_); }
+  void start() { listener->start(site()); }
 
-  /// Where every request must enter, so that reads take their turn.
-  http::Site& site() { return reads_; }
+  /// Where every request must enter, on the front's thread.
+  http::Site& site() { return *this; }
 
   /// On the controller's thread, before each turn. A leader whose lease has run out answers nothing until it has
   /// renewed the lease or stepped down.
-  void attend(control::ControllerApi& desk) {
-    controller_queue.attend(desk, [&] { return !notice_().may_lead && desk.leadership().leading; });
-  }
+  void attend(control::ControllerApi& desk);
+
+  /// `wake` is to give the controller a turn soon.
+  void wake_with(const std::function<void()>& wake);
 
   /// As at the last survey, unless the lease has run out since.
   control::Leadership leadership() const;
 
-  /// As ControllerQueue::ask(), but a controller that does not lead sends the caller to the one that does.
-  template <class Question, class Use>
-  void ask_leader(const Call& call, Question question, Use use, Urgency urgency = Urgency::usual,
-                  ControllerQueue::MuteAhead ahead = {}) {
-    if (!controller_queue.has_room_for(urgency)) return call.refuse(503, "too many requests are waiting; try again");
-    using Answer = tl::expected<std::invoke_result_t<Question, control::ControllerApi&>, control::Leadership>;
-    controller_queue.ask(
-        [question = std::move(question)](control::ControllerApi& desk) {
-          const control::Leadership leadership = desk.leadership();
-          return leadership.leading ? Answer(question(desk)) : Answer(tl::unexpect, leadership);
-        },
-        [this, call, use = std::move(use)](Answer answer) {
-          answer ? use(std::move(*answer)) : send_to_leader(call, answer.error());
-        },
-        urgency, std::move(ahead));
-  }
-
-  /// Calls `work` if this controller leads, and so has the stored show. Else sends the caller to the one that does.
-  template <class Work>
-  void as_leader(const Call& call, Work work, ControllerQueue::MuteAhead ahead = {}) {
-    ask_leader(
-        call, [](control::ControllerApi&) { return true; }, [work = std::move(work)](bool) { work(); }, Urgency::usual,
-        std::move(ahead));
-  }
-
-  /// As ask_leader(), but answers 503 while the leader's show may be an old one, unless `old_will_do`.
-  template <class Question, class Use>
-  void ask_about_show(const Call& call, Question question, Use use, bool old_will_do = false) {
-    ask_leader(
-        call,
-        [question = std::move(question)](control::ControllerApi& desk) {
-          return std::pair(desk.may_have_old_show(), question(desk));
-        },
-        [call, use = std::move(use), old_will_do](const auto& answer) {
-          if (!answer.first || old_will_do) return use(answer.second);
-          refuse_old_show(call);
-        });
-  }
-
-  /// For work on a whole show file, which would hold up other clients. `work` is given a copy of the show on another
-  /// thread, and may throw BadRequest. Then `use` is given its result on the server's thread.
-  template <class Work, class Use>
-  void in_background(const Call& call, Work work, Use use) {
-    if (!background_.has_room_for(call))
-      return call.refuse(503, "the controller is working on your other files; try again");
-    using Outcome = tl::expected<std::invoke_result_t<Work, const show::Show&>, http::Response>;
-    const auto outcome = std::make_shared<Outcome>(tl::unexpect, http::Response{});
-    background_.add(
-        call,
-        [outcome, work = std::move(work), running = show] {
-          try {
-            *outcome = work(running);
-          } catch (const BadRequest& bad) {
-            *outcome = tl::unexpected(error_response(400, bad.why));
-          } catch (const std::exception& error) {
-            *outcome = tl::unexpected(error_response(500, error.what()));
-          }
-        },
-        [outcome, call, use = std::move(use)] {
-          try {
-            *outcome ? use(std::move(**outcome)) : call.responder->respond(outcome->error());
-          } catch (const BadRequest& bad) {
-            call.refuse(400, bad.why);
-          }
-        });
-  }
-
-  static void refuse_old_show(const Call& call) {
-    call.refuse(503, "the controller's show may be older than the nodes'; try again");
-  }
-
   std::map<std::string, bool> etcd_members() const { return notice_().members; }
-  bool knows_a_leader() const { return !notice_().leader.empty(); }
-
-  /// A redirection, or if no leader is known an error that says why.
-  void send_to_leader(const Call& call, const control::Leadership& leadership) const;
 
   /// Passes a request to the rig's launcher, and `use` its reply. An error is answered here.
   std::function<void(const Call& call, const Json& request, std::function<void(const Json&)> use)> ask_launcher;
@@ -137,21 +63,18 @@ class Service {
   /// Before the server starts. Each adds what it knows to the answer of /api/v1/health.
   std::vector<std::function<void(Json& health)>> health_additions;
 
-  NodeId home() const { return home_; }
-
   /// This controller, as it describes itself.
   Json describe(const control::Leadership& leadership) const;
 
-  /// Before the server starts. `listener` is called once `show` has changed.
-  void on_new_show(std::function<void()> listener) { show_listeners_.push_back(std::move(listener)); }
+  /// Before the server starts. `follow` is called once `show` has changed.
+  void on_new_show(std::function<void()> follow) { show_listeners_.push_back(std::move(follow)); }
 
-  /// For the server's thread only. It changes before any answer or event that has the new version's positions.
+  /// As `model`, but no list ever becomes shorter.
   show::Show show;
   show::Show listed;  ///< the same without what has been removed, and so with other positions
-  control::ShowVersion version = 0;
-  const std::unique_ptr<http::Server> server;
-  ControllerQueue controller_queue;
-  Router router;
+  const std::shared_ptr<http::Server> listener;
+  ServiceThread front;
+  Router router;  ///< for both threads
   StatusPoller poller;
   std::deque<std::uint64_t> logged_orders;  ///< the marks of the last orders in the show log
   std::map<Uid, wire::Sdp> given_sdps;      ///< the last of each of the show's streams
@@ -159,14 +82,18 @@ class Service {
   std::optional<pid_t> launcher;  ///< the rig's, which can inject faults. Set it before start()
 
  private:
-  void follow(const control::StoredShow& stored);
+  Service(const std::shared_ptr<const show::Show>& file, NodeId node, std::shared_ptr<http::Server> opened,
+          Access access, ShowLog log, const std::function<assembly::StoreNotice()>& notice);
+
+  void follow_show();
+
+  std::optional<http::Response> screen(const http::Request& head) override { return router.screen(head); }
+  std::size_t longest_body(const http::Request& head) override { return router.longest_body(head); }
+  void handle(http::Request request, std::shared_ptr<http::Responder> responder) override;
+  http::Response error(int status, std::string_view why) override { return router.error(status, why); }
 
   ReadQueue reads_{router, *server, controller_queue};
-  BackgroundQueue background_{*server};
-  NodeId home_;
   std::vector<std::function<void()>> show_listeners_;
-  std::string name_;
-  std::function<assembly::StoreNotice()> notice_;
 };
 
 /// For how long the answer to a change may be held. It throws BadRequest.

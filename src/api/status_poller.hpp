@@ -18,7 +18,7 @@ class StatusPoller {
     std::optional<int> channels;  ///< of its route then, if that was listed
   };
 
-  StatusPoller(const show::Show& show, NodeId home, http::Server& server, ControllerQueue& controller_queue);
+  StatusPoller(const show::Show& show, NodeId home, http::Executor& server, ControllerQueue& controller_queue);
 
   /// Before the server starts.
   void subscribe(std::function<void(const alarms::Change&)> listener) { listeners_.push_back(std::move(listener)); }
@@ -57,7 +57,7 @@ class StatusPoller {
   void take(alarms::Survey survey);
 
   const show::Show& show_;
-  http::Server& server_;
+  http::Executor& server_;
   ControllerQueue& controller_queue_;
   alarms::Survey survey_;
   alarms::Monitor monitor_;

@@ -19,8 +19,8 @@ constexpr show::Word<Verb> kVerbs[] = {{"play", Verb::play},
                                        {"stop-take", Verb::stop_take}};
 constexpr show::Word<Mode> kModes[] = {{"looping", Mode::loop}, {"playing", Mode::play}, {"stopped", Mode::stop}};
 
-/// For every box to be told, and for the senders to read their files.
-constexpr Duration kLead = 700ms;
+/// For every box to be told, and for the senders to read their files. The largest plants take longer.
+constexpr Duration kLeastLead = 700ms;
 
 /// A box that is told late still needs the changes that came shortly before the last.
 constexpr std::size_t kChangesKept = 8;
@@ -32,8 +32,7 @@ constexpr std::int64_t kCatchUp = media::samples_in(2s);
 
 /// Files loop before the first change, so none goes that a sender may still need. In a burst, one that has not begun
 /// does.
-void add(std::vector<media::Playback>& changes, const media::Playback& change) {
-  const media::SampleTime now = change.from - media::samples_in(kLead);
+void add(std::vector<media::Playback>& changes, const media::Playback& change, media::SampleTime now) {
   if (!changes.empty() && media::has_time_gone_back(changes.back().from, now))
     changes = {changes.back().after_time_went_back()};
   while (changes.size() >= kChangesKept && changes[1].from < now - kCatchUp) changes.erase(changes.begin());
@@ -41,12 +40,12 @@ void add(std::vector<media::Playback>& changes, const media::Playback& change) {
   changes.push_back(change);
 }
 
-Result<> change_takes(std::vector<media::Take>& takes, const TransportRequest& asked, media::SampleTime at) {
+Result<> change_takes(std::vector<media::Take>& takes, const TransportRequest& asked, media::SampleTime now, media::SampleTime at) {
   const bool is_open = !takes.empty() && takes.back().until == media::SampleTime{};
   if (!is_open && asked.verb == Verb::stop_take) return fail("no take is being recorded");
   const media::Take last = takes.empty() ? media::Take{} : takes.back();
   const media::SampleTime earliest = is_open ? last.from + 1 : last.until;
-  const bool has_gone_back = media::has_time_gone_back(earliest, at - media::samples_in(kLead));
+  const bool has_gone_back = media::has_time_gone_back(earliest, now);
   const media::SampleTime after_last = has_gone_back ? at : std::max(at, earliest);
   if (is_open) takes.back().until = after_last;
   if (asked.verb == Verb::stop_take) return {};
@@ -70,16 +69,16 @@ media::Playback last_command(const media::Transport& transport, std::optional<me
 }
 
 Result<> change_playback(const show::Show& show, media::Transport& transport, const TransportRequest& asked,
-                         media::SampleTime at) {
+                         media::SampleTime now, media::SampleTime at) {
   if (std::ranges::all_of(show.streams, [](const show::Stream& it) { return it.removed || it.wav.empty(); })) {
     return fail("no stream of the show has a `wav`");
   }
-  const media::Playback before = last_command(transport, at - media::samples_in(kLead));
+  const media::Playback before = last_command(transport, now);
   const bool plays =
       asked.verb == Verb::play || (asked.verb == Verb::seek && transport.last_command().mode != Mode::stop);
   media::Playback after = plays ? before.resumed_at(at) : before.stopped_at(at);
   if (asked.position) after = {at, plays ? Mode::play : Mode::stop, media::samples_in(*asked.position)};
-  add(transport.playback, asked.verb == Verb::loop ? media::Playback{at} : after);
+  add(transport.playback, asked.verb == Verb::loop ? media::Playback{at} : after, now);
   return {};
 }
 
@@ -130,14 +129,15 @@ control::Reply submit(control::ControllerApi& desk, TransportRequest asked) {
                   asked.position ? fmt::format(" at {:g} s", seconds(*asked.position)) : "");
   const auto make_file = [&](const show::Show& running) -> Result<show::Show> {
     show::Show show = without_removed(running);
-    const std::optional<ShowTime> now = desk.show_time();
-    if (!now) return fail("no device has show time yet");
-    const media::SampleTime at = media::sample_at(*now + kLead);
+    const std::optional<ShowTime> time = desk.show_time();
+    if (!time) return fail("no device has show time yet");
+    const media::SampleTime now = media::sample_at(*time);
+    const media::SampleTime at = media::sample_at(*time + desk.lead_of_version(kLeastLead));
     media::Transport& transport = show.transport ? *show.transport : show.transport.emplace();
     ++transport.changes;
     const bool is_take = asked.verb == Verb::start_take || asked.verb == Verb::stop_take;
     if (!is_take) restate(transport, desk.file_place(transport.last_command().from));
-    return (is_take ? change_takes(transport.takes, asked, at) : change_playback(show, transport, asked, at)).map([&] {
+    return (is_take ? change_takes(transport.takes, asked, now, at) : change_playback(show, transport, asked, now, at)).map([&] {
       return std::move(show);
     });
   };

@@ -114,6 +114,22 @@ control::Plant plant_of(const show::Show& show) {
   return plant;
 }
 
+/// For each node that was removed and added again, the uids that it had before.
+std::map<Uid, std::vector<Uid>> former_uids_of(const show::Show& show) {
+  std::map<std::pair<show::Role, std::string_view>, Uid> present;
+  for (const show::Node& node : show.nodes) {
+    if (node.removed) continue;
+    present.try_emplace({node.role, node.name}, node.uid);
+    if (!node.was.empty()) present.try_emplace({node.role, node.was}, node.uid);
+  }
+  std::map<Uid, std::vector<Uid>> former;
+  for (const show::Node& gone : show.nodes) {
+    const auto same = gone.removed ? present.find({gone.role, gone.name}) : present.end();
+    if (same != present.end()) former[same->second].push_back(gone.uid);
+  }
+  return former;
+}
+
 /// Gathers each node's streams and routes once, so that the settings of all the nodes cost one pass over them.
 class SettingsSource {
  public:
@@ -134,7 +150,7 @@ class SettingsSource {
                                    .uid = node.uid,
                                    .name = node.name,
                                    .has_controller = has_controller_,
-                                   .timing = timing_settings(show_, id),
+                                   .timing = timing_.of(id),
                                    .dscp = show_.dscp,
                                    .latency = show_.latency,
                                    .mute_when_unlocked = node.mute_when_unlocked,
@@ -161,35 +177,34 @@ class SettingsSource {
     return settings;
   }
 
+  control::SwitchSettings of_switch(NodeId node) const {
+    if (show_.nodes[node].forwards_ptp()) return {};
+    timing::Settings all = timing_.of(node);
+    std::vector<Uid> neighbours = neighbours_of(show_, node);
+    // A neighbour that was removed and added again has a new uid, and the switch knows it by its first.
+    for (std::size_t port = 0; port < show_.nodes[node].ports.size(); ++port) {
+      if (!former_uids_.contains(neighbours[port])) continue;
+      for (const Uid former : former_uids_.at(neighbours[port])) {
+        neighbours.push_back(former);
+        all.ports.push_back(all.ports[port]);
+      }
+    }
+    return {.timing = {.ports = std::move(all.ports), .stamp_noise = all.stamp_noise, .profile = all.profile},
+            .neighbours = std::move(neighbours),
+            .latency = longest_latency_};
+  }
+
  private:
   const show::Show& show_;
+  TimingSource timing_{show_};
+  Duration longest_latency_ = show::latencies(show_).longest;
+  std::map<Uid, std::vector<Uid>> former_uids_ = former_uids_of(show_);
   bool has_controller_ = std::ranges::count(show_.nodes, show::Role::controller, &show::Node::role) > 0;
   std::vector<show::CardInputs> card_inputs_ = show::unusual_card_inputs(show_);
   media::LatencyRange own_latencies_ = show::own_latencies(show_);
   std::vector<std::vector<StreamId>> sent_;
   std::vector<std::vector<control::FileRoute>> routes_;
 };
-
-control::SwitchSettings switch_settings(const show::Show& show, NodeId node) {
-  if (show.nodes[node].forwards_ptp()) return {};
-  timing::Settings all = timing_settings(show, node);
-  std::vector<Uid> neighbours = neighbours_of(show, node);
-  // A neighbour that was removed and added again has a new uid, and the switch knows it by its first.
-  std::map<Uid, std::size_t> ports;
-  for (std::size_t port = 0; port < neighbours.size(); ++port) ports[neighbours[port]] = port;
-  for (const show::Node& gone : show.nodes) {
-    if (!gone.removed) continue;
-    const auto same = std::ranges::find_if(show.nodes, [&](const show::Node& it) {
-      return !it.removed && it.role == gone.role && (it.name == gone.name || it.was == gone.name);
-    });
-    if (same == show.nodes.end() || !ports.contains(same->uid)) continue;
-    neighbours.push_back(gone.uid);
-    all.ports.push_back(all.ports[ports[same->uid]]);
-  }
-  return {.timing = {.ports = std::move(all.ports), .stamp_noise = all.stamp_noise, .profile = all.profile},
-          .neighbours = std::move(neighbours),
-          .latency = show::latencies(show).longest};
-}
 
 /// These hold until a controller's Poll gives those of the routes in force.
 std::map<Uid, media::CatchUpLimits> catch_up_limits_for_any_patch(const control::Plant& plant) {
@@ -203,8 +218,7 @@ std::map<Uid, media::CatchUpLimits> catch_up_limits_for_any_patch(const control:
   return limits;
 }
 
-control::CompiledShow compile_with(show::Show given, Blob document) {
-  const auto show = std::make_shared<const show::Show>(std::move(given));
+control::CompiledShow compile_with(const std::shared_ptr<const show::Show>& show, Blob document) {
   const auto source = std::make_shared<const SettingsSource>(*show);
   control::Plant plant = plant_of(*show);
   auto limits = catch_up_limits_for_any_patch(plant);
@@ -220,7 +234,7 @@ control::CompiledShow compile_with(show::Show given, Blob document) {
           },
           show->latency_change,
           show->marks(),
-          [show](NodeId node) { return switch_settings(*show, node); }};
+          [show, source](NodeId node) { return source->of_switch(node); }};
 }
 
 /// The show's `latency_change` marks a change of any latency, so that senders tell of it. See
@@ -262,7 +276,9 @@ class KindOfRun {
           (any_address_ && (!show.any_address || (show.has_our_switches && !has_our_switches_))) ||
           show.is_wall_clock_rehearsal != is_wall_clock_rehearsal_ || show.has_kernel_stamps != has_kernel_stamps_ ||
           is_unmarked_rehearsal(show);
-      control::CompiledShow compiled = compile_with(std::move(show), {document.begin(), document.end()});
+      const auto model = std::make_shared<const show::Show>(std::move(show));
+      control::CompiledShow compiled = compile_with(model, {document.begin(), document.end()});
+      compiled.model = model;
       compiled.is_from_elsewhere = is_from_elsewhere;
       return compiled;
     });
@@ -396,7 +412,7 @@ PerLeg<wire::Ipv4> addresses_of(NodeId node) {
 
 control::CompiledShow compile(show::Show show) {
   Blob document = show::to_document(show);
-  return compile_with(std::move(show), std::move(document));
+  return compile_with(std::make_shared<const show::Show>(std::move(show)), std::move(document));
 }
 
 control::NodeSettings node_settings(const show::Show& show, NodeId node) {

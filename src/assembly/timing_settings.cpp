@@ -97,32 +97,9 @@ timing::PortSettings port_settings(const show::Show& show, NodeId node, LinkId l
 
 bool is_device(const show::Node& node) { return node.role == show::Role::device && !node.removed; }
 
-/// In the order of their identities, which every version of the show that has the same devices agrees on.
-timing::Pledgers pledgers_of(const show::Show& show, const show::Node& self, int voters) {
-  timing::Pledgers pledgers;
-  std::uint16_t ahead = 0;
-  for (const show::Node& other : show.nodes) {
-    if (!is_device(other)) continue;
-    ++pledgers.count;
-    pledgers.list += Random(show::identity_of(other)).next();
-    ahead += show::identity_of(other) < show::identity_of(self);
-  }
-  if (is_device(self)) pledgers.own = ahead;
-  // A ballot shares its datagram with a declaration, which has a bit for each voter.
-  return 2 * voters + pledgers.count <= 2 * timing::kMostVotersToDeclare ? pledgers : timing::Pledgers{};
-}
-
-/// By position, which an edit keeps. No count is given while a grandmaster could be doubled by a box with no seat.
-void count_grandmasters(const show::Show& show, NodeId node, timing::Settings& settings) {
-  bool is_complete = true;
-  for (NodeId id = 0; id < show.nodes.size(); ++id) {
-    const show::Node& other = show.nodes[id];
-    if (!other.is_grandmaster()) continue;
-    if (id == node) settings.grandmaster = settings.grandmasters;
-    ++settings.grandmasters;
-    is_complete &= other.votes() || other.box.empty();
-  }
-  if (!is_complete) settings.grandmasters = 0;
+template <class Value>
+std::uint16_t rank_among(const std::vector<Value>& sorted, Value value) {
+  return static_cast<std::uint16_t>(std::ranges::lower_bound(sorted, value) - sorted.begin());
 }
 
 /// The frame rate of the show's first picture, in lowest terms, or 25 a second if it has none.
@@ -138,37 +115,60 @@ std::pair<std::uint32_t, std::uint32_t> system_frame_rate(const show::Show& show
 
 }  // namespace
 
-timing::Settings timing_settings(const show::Show& show, NodeId node) {
-  const show::Node& self = show.nodes[node];
-  timing::Settings settings{.identity = show::identity_of(show.nodes[node]),
-                            .role = clock_role(self),
-                            .priority1 = self.priority1,
-                            .priority2 = self.priority2,
-                            .has_reference = self.reference,
-                            .stamp_noise = show.stamp_noise,
-                            .profile = show.timing};
+TimingSource::TimingSource(const show::Show& show)
+    : show_(show), common_{.stamp_noise = show.stamp_noise, .profile = show.timing} {
   // Stamps of another kind give other round trips too.
-  settings.profile.venue =
+  common_.profile.venue =
       XXH3_64bits_withSeed(show.venue.data(), show.venue.size(), static_cast<int>(show.timing.filter));
-  if (show.timing.standard == timing::Standard::st2059_2 && self.is_grandmaster())
-    std::tie(settings.profile.frame_rate_numerator, settings.profile.frame_rate_denominator) = system_frame_rate(show);
-  for (const LinkId link : self.ports) settings.ports.push_back(port_settings(show, node, link));
+  for (NodeId id = 0; id < show.nodes.size(); ++id) {
+    const show::Node& node = show.nodes[id];
+    if (is_device(node)) {
+      devices_.push_back(show::identity_of(node));
+      ++common_.pledgers.count;
+      common_.pledgers.list += Random(devices_.back()).next();
+    }
+    if (node.is_grandmaster()) {
+      grandmasters_.push_back(id);
+      has_seatless_spare_ |= !node.votes() && !node.box.empty();
+    }
+    if (!node.votes()) continue;
+    common_.replaced_seats |= timing::seat_mark(node.seat, node.replacement);
+    common_.added_voters += node.is_added_voter;
+    if (node.is_added_voter) continue;
+    ++common_.voters;
+    common_.voter_list += Random(show::identity_of(node)).fork(node.seat).next();
+  }
+  std::ranges::sort(devices_);
+  common_.has_devices = !devices_.empty();
+  common_.shows_copies = common_.voters > timing::kMostHeldSeats && show::deciding_seats(show) == common_.voters;
+  // A ballot shares its datagram with a declaration, which has a bit for each voter.
+  has_pledgers_ = 2 * common_.voters + common_.pledgers.count <= 2 * timing::kMostVotersToDeclare;
+  if (!has_pledgers_) common_.pledgers = {};
+}
+
+timing::Settings TimingSource::of(NodeId node) const {
+  const show::Node& self = show_.nodes[node];
+  timing::Settings settings = common_;
+  settings.identity = show::identity_of(self);
+  settings.role = clock_role(self);
+  settings.priority1 = self.priority1;
+  settings.priority2 = self.priority2;
+  settings.has_reference = self.reference;
+  if (show_.timing.standard == timing::Standard::st2059_2 && self.is_grandmaster())
+    std::tie(settings.profile.frame_rate_numerator, settings.profile.frame_rate_denominator) = system_frame_rate(show_);
+  for (const LinkId link : self.ports) settings.ports.push_back(port_settings(show_, node, link));
   if (self.votes()) settings.voter = self.seat;
   settings.replacement = self.replacement;
-  for (const show::Node& other : show.nodes) {
-    settings.has_devices |= is_device(other);
-    if (!other.votes()) continue;
-    settings.replaced_seats |= timing::seat_mark(other.seat, other.replacement);
-    settings.added_voters += other.is_added_voter;
-    if (other.is_added_voter) continue;
-    ++settings.voters;
-    settings.voter_list += Random(show::identity_of(other)).fork(other.seat).next();
-  }
-  settings.shows_copies = settings.voters > timing::kMostHeldSeats && show::deciding_seats(show) == settings.voters;
-  if (self.votes() || self.is_grandmaster()) count_grandmasters(show, node, settings);
-  settings.pledgers = pledgers_of(show, self, settings.voters);
+  // By position, which an edit keeps. No count is given while a grandmaster could be doubled by a box with no seat.
+  if (self.is_grandmaster()) settings.grandmaster = rank_among(grandmasters_, node);
+  if ((self.votes() || self.is_grandmaster()) && !has_seatless_spare_)
+    settings.grandmasters = static_cast<decltype(settings.grandmasters)>(grandmasters_.size());
+  // In the order of their identities, which every version of the show that has the same devices agrees on.
+  if (has_pledgers_ && is_device(self)) settings.pledgers.own = rank_among(devices_, settings.identity);
   return settings;
 }
+
+timing::Settings timing_settings(const show::Show& show, NodeId node) { return TimingSource(show).of(node); }
 
 std::vector<Uid> neighbours_of(const show::Show& show, NodeId node) {
   std::vector<Uid> neighbours;

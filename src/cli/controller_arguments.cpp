@@ -53,7 +53,7 @@ class StoreAndServer final : public assembly::ControllerServices {
   }
 
   void follow_tokens(const std::filesystem::path& file) {
-    token_watcher_ = api::watch_tokens(file, *service_.server, service_.router);
+    token_watcher_ = api::watch_tokens(file, *service_.listener, service_.router);
   }
 
   void start() { service_.start(); }
@@ -64,11 +64,11 @@ class StoreAndServer final : public assembly::ControllerServices {
   platform::Disk& store() override { return *store_; }
 
   void attend(control::ControllerApi& desk) override { service_.attend(desk); }
-  void send_mutes_ahead(control::ControllerApi& desk) override { service_.controller_queue.send_mutes_ahead(desk); }
+  void send_mutes_ahead(control::ControllerApi& desk) override { service_.front.controller_queue.send_mutes_ahead(desk); }
 
   void wake_with(const std::function<void()>& wake) override {
     store_->wake_with(wake);
-    service_.controller_queue.wake_with(wake);
+    service_.wake_with(wake);
   }
 
  private:

@@ -250,6 +250,13 @@ class ControllerApi {
   /// A leader then hands `runner` whatever takes time in proportion to the plant. That may do it on another thread, and
   /// meanwhile call mute_ahead() on this one, but nothing else.
   virtual void run_long_work_with(LongWorkRunner runner) = 0;
+  /// For the caller's own long work. It may only read from this API.
+  virtual void run_long_work(const std::function<void()>& work) const = 0;
+  /// Whether a scene has its sample, and has yet to reach its receivers. Ask for nothing but mutes meanwhile, as other
+  /// work could make it late. That lasts some milliseconds, or as long as its parts take to send.
+  virtual bool is_sending_scene() const = 0;
+  /// See Plant::lead_of_version().
+  virtual Duration lead_of_version(Duration least) const = 0;
   /// Sends a request that only mutes, unsaved. It must be submitted afterwards. See mute_without_leader() for the rest.
   virtual std::size_t mute_ahead(const Request& request, std::optional<ShowVersion> up_to = {}) = 0;
 

@@ -89,6 +89,8 @@ void Plant::follow(Plant next) {
   }
   for (Stream& each : next.streams) each.sender = positions.at(next.devices[*each.sender].uid);
   streams = std::move(next.streams);
+  stream_positions.clear();
+  indexed_streams = 0;
   links = std::move(next.links);
   controllers_trunks = std::move(next.controllers_trunks);
   latency = next.latency;
@@ -109,9 +111,20 @@ std::optional<Feed> Plant::part_that_fits(Feed feed, const media::Format& format
 
 const Plant::Stream* Plant::find(StreamKey key) const {
   if (is_foreign_key(key)) return knows(static_cast<StreamId>(key)) ? &stream(static_cast<StreamId>(key)) : nullptr;
-  const auto found = std::ranges::find_if(
-      streams, [&](const Stream& it) { return !it.removed && stream_key(it.source.stream) == key; });
-  return found == streams.end() ? nullptr : &*found;
+  for (; indexed_streams < streams.size(); ++indexed_streams) {
+    const Stream& next = streams[indexed_streams];
+    if (!next.removed) stream_positions.try_emplace(stream_key(next.source.stream), indexed_streams);
+  }
+  const auto found = stream_positions.find(key);
+  return found == stream_positions.end() ? nullptr : &streams[found->second];
+}
+
+Duration Plant::lead_of_version(Duration least) const {
+  // To compile, commit and send. It is several times what an idle host needs: see journal/edits-at-scale.md.
+  constexpr Duration kForEachThing = 80us;
+  std::int64_t things = std::ssize(devices) + std::ssize(streams);
+  for (const Device& device : devices) things += std::ssize(device.feeds);
+  return std::clamp<Duration>(things * kForEachThing, least, kLongestLeadOfVersion);
 }
 
 Result<> check_fit(const Feed& feed, const Plant::Device& device, const Plant& plant) {

@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "control/table/feed.hpp"
@@ -18,6 +19,9 @@ inline constexpr double kMostShareWithHeaders = 0.99;
 /// The longest that audio waits at a link: last in a millisecond's burst of `audio_bytes`, and behind one frame of
 /// video.
 Duration queueing_time(double audio_bytes, double line_rate);
+
+/// A box takes a sample that is two seconds ahead to be from before show time went back.
+inline constexpr Duration kLongestLeadOfVersion = 1800ms;
 
 /// Whether a version of the show patches its file's routes at a receiver. A restore brings a file's routes back
 /// without playing them, since its own patch follows.
@@ -76,6 +80,10 @@ struct Plant {
   /// this is only a memo: no controller can disagree with another or with a disk, and nothing here needs saving.
   mutable std::map<StreamId, Stream> foreign{};
 
+  /// A memo of find(), for the first `indexed_streams`.
+  mutable std::unordered_map<StreamKey, std::size_t> stream_positions{};
+  mutable std::size_t indexed_streams = 0;
+
   Duration latency_of(const Device& device) const { return device.latency.value_or(latency); }
   Duration skew_window_of(const Device& device) const { return device.skew_window.value_or(skew_window); }
 
@@ -98,6 +106,10 @@ struct Plant {
 
   /// Whether the statuses of all the devices, which a scene brings at one instant, could hold up audio on a trunk.
   bool has_crowded_trunk() const;
+
+  /// From the sample's being chosen for a new version of the show, until every box has that version. It is `least` in
+  /// all but the largest plants.
+  Duration lead_of_version(Duration least) const;
 
   /// Makes the foreign ones among `sources` known.
   void learn(const std::vector<Source>& sources) const;

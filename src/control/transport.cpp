@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/assert.hpp"
 #include "control/stored.hpp"
 #include "wire/datagram.hpp"
 
@@ -31,6 +30,8 @@ constexpr int kLongestBurst = 8;
 constexpr double kShareOfLink = 0.15;
 constexpr Duration kLeastPieceTime = 125us;
 constexpr Duration kPieceTimeForAll = 60us;
+/// For a box to read a long message, act on it and save it.
+constexpr Duration kTimeToTakeInAPiece = 100us;
 
 Duration piece_time(double bits_per_second) {
   const double share = kShareOfLink * std::max(bits_per_second, 1e6);
@@ -102,7 +103,7 @@ std::size_t ControlTransport::send(Uid to, const Message& message, Signer signer
   encoded_.clear();
   encode(message, encoded_);
   const std::size_t count = (encoded_.size() + kPieceSize - 1) / kPieceSize;
-  CORVANE_ASSERT(count <= 0xffff);
+  if (count > 0xffff) return 0;
 
   Header header{self_, to, show_, signer, digest_of(encoded_), 0, static_cast<std::uint16_t>(count)};
   const std::optional<Key> key = key_for(header);
@@ -153,6 +154,23 @@ void ControlTransport::set_link_rate(Uid to, double bits_per_second, Duration by
   queues_[to].shared_time = byte_time * static_cast<std::int64_t>(kPieceSize);
 }
 
+std::pair<Duration, Duration> ControlTransport::pace_of(Uid to, std::size_t bytes) const {
+  const auto pieces = static_cast<std::int64_t>((bytes + kPieceSize - 1) / kPieceSize);
+  const auto queue = queues_.find(to);
+  if (!paces_ || pieces <= kLongestBurst || queue == queues_.end()) return {};
+  return {pieces * queue->second.piece_time, pieces * std::max(kPieceTimeForAll, queue->second.shared_time)};
+}
+
+LocalTime ControlTransport::taken_in_by(Uid to, LocalTime now) const {
+  const auto found = queues_.find(to);
+  if (found == queues_.end()) return Queue().taken_in_by;
+  const Queue& queue = found->second;
+  if (queue.messages.empty()) return queue.taken_in_by;
+  for (const Outgoing& message : queue.messages)
+    now += (message.header.count - message.header.index) * queue.piece_time + message.header.count * kTimeToTakeInAPiece;
+  return now;
+}
+
 LocalTime ControlTransport::run(LocalTime now) {
   while (!busy_.empty()) {
     // The oldest first, so that a few recipients have their whole messages before many have a part.
@@ -174,6 +192,7 @@ LocalTime ControlTransport::run(LocalTime now) {
                  pieces * std::max(kPieceTimeForAll, queue.shared_time);
     if (header.index < header.count) continue;
     queue.last_digest = header.digest;
+    queue.taken_in_by = now + header.count * kTimeToTakeInAPiece;
     queue.messages.erase(queue.messages.begin());
     if (queue.messages.empty()) busy_.erase(next);
   }

@@ -15,6 +15,7 @@ class ResponseFilter final : public Responder {
   void respond(Response response) override { client_->respond(dress_(std::move(response))); }
   void begin_stream(Response response) override { client_->begin_stream(dress_(std::move(response))); }
   bool append(std::string_view more) override { return client_->append(more); }
+  bool has_gone() const override { return client_->has_gone(); }
 
  private:
   std::shared_ptr<Responder> client_;

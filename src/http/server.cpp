@@ -1,5 +1,8 @@
 #include "http/server.hpp"
 
+#include <poll.h>
+
+#include <atomic>
 #include <boost/asio/thread_pool.hpp>
 #include <set>
 #include <thread>
@@ -26,6 +29,7 @@ constexpr Duration kPatience = 30s;
 constexpr Duration kLongestAnswer = 120s;
 constexpr Duration kLinger = 2s;
 constexpr Duration kBetweenScreenings = 250ms;
+constexpr Duration kBetweenLooksAtClient = 100ms;
 /// The first byte that a TLS client sends (RFC 8446, 5.1).
 constexpr char kTlsHandshake = 22;
 
@@ -63,15 +67,18 @@ class Answer final : public Responder {
     return !over;
   }
 
-  awaitable<void> news() {
+  bool has_gone() const override { return is_abandoned; }
+
+  awaitable<void> news(Duration patience = kLongestAnswer) {
     error_code rung;
-    bell_.expires_after(kLongestAnswer);
+    bell_.expires_after(patience);
     co_await bell_.async_wait(asio::redirect_error(use_awaitable, rung));
   }
 
   std::optional<Response> response;
   bool streaming = false;
   bool over = false;
+  std::atomic<bool> is_abandoned = false;
   std::string unsent;
 
  private:
@@ -162,7 +169,10 @@ class Connection {
     const Request head{request.method, request.target, request.headers, {}, source_};
     site_.handle(std::move(request), answer);
     claim(std::max(claim_, Claim::looking));
-    if (!answer->response) co_await answer->news();
+    for (const Clock::time_point end = Clock::now() + kLongestAnswer; !answer->response && Clock::now() < end;) {
+      co_await answer->news(only_looks(head) ? kBetweenLooksAtClient : kLongestAnswer);
+      answer->is_abandoned = only_looks(head) && has_hung_up();
+    }
     answer->respond(site_.error(503, "the controller did not answer"));
     if (answer->streaming) {
       co_await stream(*answer, head);
@@ -171,6 +181,11 @@ class Connection {
     claim(Claim::none);
     co_await send(*answer->response);
     co_return keep_alive_;
+  }
+
+  bool has_hung_up() {
+    pollfd socket{wire_.plain.socket().native_handle(), POLLRDHUP, 0};
+    return socket.fd < 0 || poll(&socket, 1, 0) > 0;
   }
 
   /// Returns the answer to a request that must go no further.
@@ -244,10 +259,14 @@ class Connection {
                        lines_of(response.headers));
   }
 
+  /// The body may be tens of megabytes, so it is not copied.
   awaitable<void> send(const Response& response) {
-    return write(fmt::format("{}content-length: {}\r\nconnection: {}\r\n\r\n{}", head_of(response),
-                             response.body.size(), keep_alive_ ? "keep-alive" : "close",
-                             headless_ ? std::string_view() : response.body));
+    const std::string head = fmt::format("{}content-length: {}\r\nconnection: {}\r\n\r\n", head_of(response),
+                                         response.body.size(), keep_alive_ ? "keep-alive" : "close");
+    const std::array<asio::const_buffer, 2> parts{asio::buffer(head),
+                                                  asio::buffer(response.body, headless_ ? 0 : response.body.size())};
+    wire_.plain.expires_after(kPatience);
+    co_await asio::async_write(wire_, parts, use_awaitable);
   }
 
   /// It ends once the site would turn its request away, as when a token is revoked.
@@ -300,11 +319,49 @@ Result<asio::ssl::context> tls_with(const Certificate& certificate) {
   return with_certificate(std::move(context), certificate.chain, certificate.key);
 }
 
+class AsioThread final : public Executor {
+ public:
+  void start(const char* name) {
+    thread_ = std::thread([this, name] {
+      pthread_setname_np(pthread_self(), name);
+      const auto stay = asio::make_work_guard(context);
+      context.run();
+    });
+  }
+
+  void stop() {
+    context.stop();
+    if (thread_.joinable()) thread_.join();
+    background_.reset();
+  }
+
+  void post(std::function<void()> work) override { asio::post(context, std::move(work)); }
+
+  void after(Duration delay, std::function<void()> work) override {
+    const auto timer = std::make_shared<asio::steady_timer>(context, delay);
+    timer->async_wait([timer, work = std::move(work)](const error_code&) { work(); });
+  }
+
+  void in_background(std::function<void()> work, std::function<void()> then) override {
+    if (!background_) asio::post(background_.emplace(1), [] { pthread_setname_np(pthread_self(), "api-background"); });
+    asio::post(*background_, [this, work = std::move(work), then = std::move(then)]() mutable {
+      work();
+      post(std::move(then));
+    });
+  }
+
+  asio::io_context context;
+
+ private:
+  std::thread thread_;
+  std::optional<asio::thread_pool> background_;
+};
+
 class AsioServer final : public Server {
  public:
   AsioServer(const Address& address, std::optional<asio::ssl::context> tls)
       : tls_(std::move(tls)),
-        acceptor_(context_, *tcp::resolver(context_).resolve(address.host, std::to_string(address.port)).begin()),
+        acceptor_(own_.context, *tcp::resolver(own_.context).resolve(address.host, std::to_string(address.port)).begin()),
         address_{address.host, acceptor_.local_endpoint().port(), tls_.has_value()} {}
 
   ~AsioServer() override { stop(); }
@@ -312,34 +369,26 @@ class AsioServer final : public Server {
   Address address() const override { return address_; }
 
   void start(Site& site) override {
-    asio::co_spawn(context_, accept(site), asio::detached);
-    thread_ = std::thread([this] { context_.run(); });
+    asio::co_spawn(own_.context, accept(site), asio::detached);
+    own_.start("api-server");
+    second_.start("api-second");
   }
 
   void stop() override {
-    context_.stop();
-    if (thread_.joinable()) thread_.join();
-    background_.reset();
+    own_.stop();
+    second_.stop();
   }
 
-  void post(std::function<void()> work) override { asio::post(context_, std::move(work)); }
-
-  void after(Duration delay, std::function<void()> work) override {
-    const auto timer = std::make_shared<asio::steady_timer>(context_, delay);
-    timer->async_wait([timer, work = std::move(work)](const error_code&) { work(); });
-  }
-
+  Executor& second_thread() override { return second_; }
+  void post(std::function<void()> work) override { own_.post(std::move(work)); }
+  void after(Duration delay, std::function<void()> work) override { own_.after(delay, std::move(work)); }
   void in_background(std::function<void()> work, std::function<void()> then) override {
-    if (!background_) background_.emplace(1);
-    asio::post(*background_, [this, work = std::move(work), then = std::move(then)]() mutable {
-      work();
-      post(std::move(then));
-    });
+    own_.in_background(std::move(work), std::move(then));
   }
 
  private:
   awaitable<void> accept(Site& site) {
-    for (asio::steady_timer pause(context_);;) {
+    for (asio::steady_timer pause(own_.context);;) {
       error_code error;
       tcp::socket socket = co_await acceptor_.async_accept(asio::redirect_error(use_awaitable, error));
       if (error) {
@@ -347,7 +396,7 @@ class AsioServer final : public Server {
         co_await pause.async_wait(use_awaitable);
       } else {
         make_room();
-        asio::co_spawn(context_, serve(std::move(socket), site), asio::detached);
+        asio::co_spawn(own_.context, serve(std::move(socket), site), asio::detached);
       }
     }
   }
@@ -376,11 +425,10 @@ class AsioServer final : public Server {
 
   std::optional<asio::ssl::context> tls_;
   std::set<Connection*> connections_;
-  asio::io_context context_;
+  AsioThread own_;
+  AsioThread second_;  ///< what it has left undone holds connections' answers, so it goes first
   tcp::acceptor acceptor_;
   Address address_;
-  std::thread thread_;
-  std::optional<asio::thread_pool> background_;
 };
 
 }  // namespace

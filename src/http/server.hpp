@@ -26,6 +26,9 @@ class Responder {
 
   /// False once the client has gone, or has been dropped for reading too slowly.
   virtual bool append(std::string_view more) = 0;
+
+  /// From any thread. True soon after the client of a read has hung up, so that its work can be dropped.
+  virtual bool has_gone() const { return false; }
 };
 
 /// Called on the server's thread, and never to block.
@@ -50,15 +53,26 @@ struct Certificate {
   std::filesystem::path key;
 };
 
-class Server {
+/// A thread that takes work.
+class Executor {
+ public:
+  virtual ~Executor() = default;
+
+  /// From any thread: has `work` done on this one.
+  virtual void post(std::function<void()> work) = 0;
+  virtual void after(Duration delay, std::function<void()> work) = 0;
+
+  /// From this thread: has `work` done on another, after any given before, and then `then` on this one.
+  virtual void in_background(std::function<void()> work, std::function<void()> then) = 0;
+};
+
+class Server : public Executor {
  public:
   /// Listens at once, but answers nobody before start().
   static Result<std::unique_ptr<Server>> open(const Address& address, const std::optional<Certificate>& certificate);
 
   /// Whether open() could use it.
   static Result<> check(const Certificate& certificate);
-
-  virtual ~Server() = default;
 
   /// With the port that the kernel chose.
   virtual Address address() const = 0;
@@ -67,12 +81,8 @@ class Server {
   virtual void start(Site& site) = 0;
   virtual void stop() = 0;
 
-  /// From any thread: has `work` done on the server's.
-  virtual void post(std::function<void()> work) = 0;
-  virtual void after(Duration delay, std::function<void()> work) = 0;
-
-  /// From the server's thread: has `work` done on another, after any given before, and then `then` on the server's.
-  virtual void in_background(std::function<void()> work, std::function<void()> then) = 0;
+  /// A thread beside the server's own, for work that must not keep the server from reading. It starts and stops with it.
+  virtual Executor& second_thread() { return *this; }
 };
 
 }  // namespace corvane::http

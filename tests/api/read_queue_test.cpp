@@ -135,6 +135,7 @@ TEST(AFloodOfReadsWithNmos, IsQueuedAndRefusedAllTheSame) {
   const auto client = std::make_shared<Client>();
   for (std::size_t i = 0; i < ReadQueue::kMostWaiting + 2; ++i)
     server.site->handle({"GET", "/api/v1/log", {{"authorization", "Bearer ben-0123456789abcdef"}}}, client);
+  server.run();
   EXPECT_EQ(client->status, 429);
 }
 

@@ -92,7 +92,7 @@ Node::Node(Service& service, const http::Address& address, Discovery discovery)
     it.failed_activations = connections_.recent_failures();
   };
   watch();
-  service.server->start(request_filter_);
+  service.listener->start(request_filter_);
 }
 
 void Node::watch() {

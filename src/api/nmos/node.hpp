@@ -13,7 +13,7 @@ class Node {
  public:
   /// Starts the service, in place of Service::start(). Clients reach it at `address`.
   Node(Service& service, const http::Address& address, Discovery discovery);
-  ~Node() { service_.server->stop(); }
+  ~Node() { service_.listener->stop(); }
 
  private:
   using Reader = std::function<Json(const Terminal&)>;

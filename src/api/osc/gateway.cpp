@@ -156,20 +156,20 @@ class UdpGateway final : public Gateway {
       const auto stay = asio::make_work_guard(io_);
       io_.run();
     });
-    service_.server->post([this] { keep_reporting(); });
+    service_.server->post([this] { keep_looking(); });
   }
 
   ~UdpGateway() override {
     io_.stop();
     thread_.join();
-    service_.server->stop();
+    service_.listener->stop();
   }
 
  private:
   /// The next packet is read only when this one has been served, so a flood waits in the kernel and not in the server.
   void receive() {
     socket_.async_receive_from(asio::buffer(packet_), from_, [this](boost::system::error_code error, std::size_t size) {
-      service_.server->post([this, error, size] {
+      service_.listener->post([this, error, size] {
         if (!error) serve(Bytes(packet_).first(size));
         asio::post(io_, [this] { receive(); });
       });
@@ -224,7 +224,7 @@ class UdpGateway final : public Gateway {
     const auto request = request_for(message);
     if (!request) return refuse(origin, message.address, request.error());
     if (message.address == kStatus) {
-      for (const Udp::endpoint& to : origin.listeners) report(status(), to);
+      for (const Udp::endpoint& to : origin.listeners) report(reported_, to);
     }
     if (!*request) return;
     const auto tell = [this, origin, address = message.address](const http::Response& response) {
@@ -237,7 +237,7 @@ class UdpGateway final : public Gateway {
     service_.router.handle_for(caller, **request, std::make_shared<Answer>(tell));
   }
 
-  /// Empty in a standby.
+  /// Empty in a standby. This and keep_looking() are for the service's second thread.
   std::vector<Message> status() const {
     if (!service_.leadership().leading) return {};
     return {{kScene, {service_.active_scene()}},
@@ -248,9 +248,13 @@ class UdpGateway final : public Gateway {
     for (const Message& message : status) send(to, message);
   }
 
-  void keep_reporting() {
-    service_.server->after(kBetweenLooks, [this] { keep_reporting(); });
-    const std::vector<Message> earlier = std::exchange(reported_, status());
+  void keep_looking() {
+    service_.server->after(kBetweenLooks, [this] { keep_looking(); });
+    service_.listener->post([this, latest = status()] { keep_reporting(latest); });
+  }
+
+  void keep_reporting(const std::vector<Message>& latest) {
+    const std::vector<Message> earlier = std::exchange(reported_, latest);
     if (earlier == reported_ && StatusPoller::now() < next_report_) return;
     next_report_ = StatusPoller::now() + kBetweenReports;
     unreadable_ = 0;
@@ -258,7 +262,7 @@ class UdpGateway final : public Gateway {
   }
 
   void refuse(const Origin& origin, const std::string& address, const Error& error) {
-    if (service_.leadership().leading) reply(origin, address, "refused", error.message);
+    if (!reported_.empty()) reply(origin, address, "refused", error.message);
   }
 
   void reply(const Origin& origin, const std::string& address, const std::string& outcome, const std::string& why) {

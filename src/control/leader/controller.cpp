@@ -95,6 +95,8 @@ std::size_t Controller::mute_without_leader(const Request& request, std::optiona
   return leaderless_mutes_.submit(request, up_to, now_());
 }
 
+bool Controller::is_sending_scene() const { return term() && term()->receivers().timer().is_sending(); }
+
 std::optional<Reply> Controller::reply(std::string_view id) const {
   return term() ? term()->reply(id, now_()) : std::nullopt;
 }

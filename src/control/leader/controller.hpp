@@ -53,6 +53,9 @@ class Controller final : public ControllerApi {
   bool lead() override { return role_.lead(); }
   std::size_t mute_without_leader(const Request& request, std::optional<ShowVersion> up_to = {}) override;
   void run_long_work_with(LongWorkRunner runner) override { bypass_.set_runner(std::move(runner)); }
+  void run_long_work(const std::function<void()>& work) const override;
+  bool is_sending_scene() const override;
+  Duration lead_of_version(Duration least) const override { return show_.plant().lead_of_version(least); }
   std::size_t mute_ahead(const Request& request, std::optional<ShowVersion> up_to = {}) override {
     return bypass_.send(request, up_to);
   }
@@ -88,7 +91,6 @@ class Controller final : public ControllerApi {
   void subscribe(std::function<void(const Event&)> listener) override;
 
  private:
-  void run_long_work(const std::function<void()>& work) const;
   template <class Work>
   auto as_long_work(const Work& work) const;
   ControllerSettings with_long_compiles(ControllerSettings settings) const;

@@ -59,7 +59,8 @@ void ControllerShow::follow_store(const Contents& store) {
   if (!show) return;
   transport_.set_self(uid_ = uid_in(*show, show_, uid_));
   show_ = std::move(*show);
-  stored_ = std::make_shared<const StoredShow>(StoredShow{id.uid, id.version, show_.document, id.digest});
+  stored_ = std::make_shared<const StoredShow>(StoredShow{
+      .uid = id.uid, .version = id.version, .document = show_.document, .digest = id.digest, .model = show_.model});
   index_show();
   key_server_.set_members(show_, uid_, has_foreign_switches_);
   key_server_.stop_serving();

@@ -14,6 +14,17 @@ constexpr Duration kBetweenAdmissions = 20ms;
 /// For the leader's own work, and the receiver's answer.
 constexpr Duration kLeadForEachReceiver = 200us;
 constexpr std::int64_t kBytesOfAPart = 200;
+/// For the receiver to build its table, too.
+constexpr int kMarginOfLongParts = 3;
+
+/// Zero if they are few.
+std::size_t bytes_waiting(const Mirror& mirror) {
+  constexpr std::size_t kLightMailbox = 16 << 10;
+  if (mirror.mailbox().weight() < kLightMailbox) return 0;
+  std::size_t bytes = 0;
+  for (const auto& [number, entry] : mirror.mailbox().entries()) bytes += entry.op.ByteSizeLong();
+  return bytes;
+}
 
 }  // namespace
 
@@ -41,14 +52,19 @@ Duration Dispatcher::sending_time(const std::vector<Uid>& receivers) const {
   const std::int64_t bytes_of_list =
       (listing.list().receivers_size() + listing.list().runs_size()) * std::int64_t{sizeof(Uid)};
   Duration time{};
+  Duration longest{};
   for (const Uid receiver : receivers) {
     const Mirror& mirror = mirrors_.at(receiver);
     // A list is not sent again to a table that has it, as from the scene's save.
     const bool has_list = mirror.table().find(Table::Kind::kReceivers, listing.receivers()) != nullptr;
     const std::int64_t bytes = kBytesOfAPart + (has_list ? 0 : bytes_of_list);
     time += std::max(kLeadForEachReceiver, 2 * bytes * plant_.byte_time_to(mirror.device()));
+    // A restore's part has all the receiver's scenes, and so may have megabytes.
+    const auto [alone, shared] = sender_.transport().pace_of(receiver, mirror.is_live() ? bytes_waiting(mirror) : 0);
+    longest = std::max(longest, alone);
+    time += kMarginOfLongParts * shared;
   }
-  return std::min(time, kLongestLead / 3);
+  return std::min(time + kMarginOfLongParts * longest, kLongestLead * 2 / 3);
 }
 
 LocalTime Dispatcher::run(bool may_lead, LocalTime now) {
@@ -84,7 +100,9 @@ LocalTime Dispatcher::poll_due(const Mirror& mirror, LocalTime now) const {
 }
 
 LocalTime Dispatcher::due(const Mirror& mirror, LocalTime now) const {
-  return may_lead_ && version_.may_attach(mirror) ? mirror.due(now) : LocalTime::never();
+  const LocalTime due = may_lead_ && version_.may_attach(mirror) ? mirror.due(now) : LocalTime::never();
+  const bool is_repeat = due != Backoff::kAtOnce && due != LocalTime::never();
+  return is_repeat ? std::max(due, sender_.transport().taken_in_by(mirror.device().uid, now)) : due;
 }
 
 void Dispatcher::attend(Uid receiver, LocalTime now) {
@@ -138,7 +156,8 @@ std::size_t Dispatcher::send_mail(Mirror& mirror, LocalTime now) {
   }
   const std::size_t sent = sender_.send(receiver, message);
   // A long message is paced, and has only begun to leave.
-  if (ops && sent > 0) timer_.note_sent(receiver, *ops, now);
+  const LocalTime arrives = sent > 0 ? now : sender_.transport().taken_in_by(receiver, now);
+  if (ops && arrives >= now) timer_.note_sent(receiver, *ops, arrives);
   return sent;
 }
 

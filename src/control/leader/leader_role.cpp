@@ -39,6 +39,9 @@ void LeaderRole::on_opened(const Contents& contents, const Opening& opening) {
 }
 
 void LeaderRole::on_committed() {
+  // To follow a new version of the show is long work, so the news waits for the scene's release.
+  has_unread_commit_ = term_->show().is_changing_version() && term_->receivers().timer().is_sending();
+  if (has_unread_commit_) return;
   rivals_->end_commit();
   term_->on_committed(now_());
   follow_term();
@@ -52,6 +55,7 @@ void LeaderRole::on_failed(std::string why) {
 }
 
 void LeaderRole::on_fenced() {
+  has_unread_commit_ = false;
   term_.reset();
   rivals_.reset();
   store_.clear();
@@ -86,6 +90,7 @@ void LeaderRole::follow_term() { parts_.show.follow(term_->show().stored()); }
 
 LocalTime LeaderRole::run(Duration lag) {
   if (!rivals_) return LocalTime::never();
+  if (has_unread_commit_) on_committed();
   if (term_) rivals_->note_promise(term_->show().promise());
   LocalTime next = rivals_->run(now_());
   const bool stands_by = rivals_->needs_command();
@@ -105,7 +110,7 @@ LocalTime LeaderRole::run(Duration lag) {
   next = std::min(next, term_->run(rivals_->state() == Rivals::State::working, !rivals_->is_alone(), now_()));
   follow_term();
   commit();
-  return next;
+  return has_unread_commit_ && !term_->receivers().timer().is_sending() ? now_() : next;
 }
 
 void LeaderRole::commit() {

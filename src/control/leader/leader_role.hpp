@@ -84,6 +84,7 @@ class LeaderRole {
   Contents store_;       ///< for the next term, if this one has to stand by
   proto::StoreRecord record_;
   bool has_unsaved_record_ = false;
+  bool has_unread_commit_ = false;
   bool has_store_ = false;
   LocalTime heard_;
 };

@@ -18,6 +18,8 @@ constexpr char kSessionsKey[] = "sessions";
 constexpr std::size_t kWindowBytes = 8000;
 /// A Grant is given up after this long, since the receiver may have attached to another leader meanwhile.
 constexpr Duration kLongestGrant = 5s;
+/// So that a large table can be sent three times over a link of 100 Mb/s.
+constexpr Duration kLongerForEachByte = 2us;
 /// A receiver gets the mirror this soon however slow the store, or it would play its file's routes with no mutes.
 constexpr Duration kFirstOffer = 100ms;
 /// A receiver that has taken no entry for this long counts as silent.
@@ -328,6 +330,7 @@ bool Mirror::hear(const proto::Hello& hello, LocalTime now) {
   *grant.mutable_mirror()->mutable_head() = table_.head();
   granting_ = {std::move(grant), ++revision_, now, theirs.session()};
   if (!granting_->grant.mirror().rows().empty()) granting_->offer_at = now + kFirstOffer;
+  granting_->lasts = kLongestGrant + static_cast<std::int64_t>(granting_->grant.ByteSizeLong()) * kLongerForEachByte;
   return is_old;
 }
 
@@ -377,7 +380,7 @@ Mirror::Reported Mirror::hear(Leg leg, const proto::TableReport& report, LocalTi
 }
 
 bool Mirror::is_granting(LocalTime now) const {
-  return granting_ && (granting_->revision > saved_ || now - granting_->since < kLongestGrant);
+  return granting_ && (granting_->revision > saved_ || now - granting_->since < granting_->lasts);
 }
 
 LocalTime Mirror::due(LocalTime now) const {

@@ -148,6 +148,7 @@ class Mirror {
     LocalTime since;
     std::uint64_t former_session = 0;
     LocalTime offer_at = LocalTime::never();  ///< when to send the mirror alone, if the store still lacks the epoch
+    Duration lasts{};
   };
   struct Copy {
     std::uint64_t sequence = 0;

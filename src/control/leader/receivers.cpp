@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kBetweenTimeChecks = 5s;
 /// A table that is further ahead of show time than this was changed before that went back.
 constexpr Duration kLeastJump = 5s;
+/// A receiver can take no scene until it has a new version of the show, so a scene's sample waits this long for that.
+constexpr Duration kLeastWaitForVersion = 300ms;
 
 bool brings_foreign_source(const Mailbox& mailbox) {
   return std::ranges::any_of(mailbox.entries(), [](const auto& each) {
@@ -52,6 +54,7 @@ Result<std::size_t> Receivers::load(const Contents& store, LocalTime now) {
 void Receivers::follow(const StoredShow& show, bool is_founded, bool is_from_nodes, LocalTime now) {
   const bool ends_a_fork = version_.would_end_fork(show);
   version_.follow(show, is_founded);
+  version_sent_by_ = now + plant_.lead_of_version(kLeastWaitForVersion);
   if (is_from_nodes) freshness_.note_fetched_show();
   dispatcher_.note_new_plant();
   bool has_forgotten = false;
@@ -107,13 +110,18 @@ void Receivers::learn_sources(const Mirror& mirror) const {
 
 LocalTime Receivers::run(bool may_lead, LocalTime now) {
   const auto sending = [this](const std::vector<Uid>& receivers) { return dispatcher_.sending_time(receivers); };
-  const auto is_held_up = [&](Uid receiver) { return gate_.awaits_keepers(at(receiver).mailbox(), now); };
+  const auto is_held_up = [&](Uid receiver) {
+    const Mirror& mirror = at(receiver);
+    const bool awaits_version =
+        now < version_sent_by_ && mirror.is_live() && mirror.link().reachable(now) && !version_.is_run_by(mirror);
+    return awaits_version || gate_.awaits_keepers(mirror.mailbox(), now);
+  };
   for (const SceneTimer::Started& scene :
        timer_.run(version_.is_founded() && may_lead ? time_.show_time(now) : std::nullopt, now, sending, is_held_up)) {
     for (const Uid receiver : scene.receivers) touch(receiver);
     if (scene.moved_to) listener_.on_moved(scene.request, scene.digest, *scene.moved_to);
   }
-  return dispatcher_.run(may_lead, now);
+  return std::min(dispatcher_.run(may_lead, now), now < version_sent_by_ ? version_sent_by_ : LocalTime::never());
 }
 
 // ---- Mailboxes

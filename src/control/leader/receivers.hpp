@@ -106,6 +106,7 @@ class Receivers {
   Contents unclaimed_;  ///< the store's records of receivers that the show lacks, until a version brings them
   mutable std::set<Uid> touched_;  ///< those that may have something to save
   std::set<Uid> saving_;
+  LocalTime version_sent_by_;
   LocalTime asked_time_;  ///< when a device last answered, or was last asked to for the time's sake
 
   ShowTimeEstimator time_;

@@ -53,6 +53,8 @@ class SceneTimer {
   void note_sent(Uid receiver, const proto::Ops& ops, LocalTime now);
   void note_held(Uid receiver, std::uint64_t batch);
   LocalTime release_due() const;
+  /// Whether a scene awaits its release. Long work would then make it late.
+  bool is_sending() const { return !members_.empty(); }
   /// Closes the open batch, and returns its receivers.
   std::set<Uid> release();
   std::uint64_t released() const { return batch_ - 1; }

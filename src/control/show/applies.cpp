@@ -248,7 +248,8 @@ Result<Applies::Proposal> Applies::propose(const ApplyShow& apply, std::uint64_t
   const proto::ShowVersion& running = context_.shared.running().version();
   const ShowCompiler& compiler = context_.compiler;
   Revision revision{running.id().number() + 1, {}, random};
-  if (known.time) revision.latency_from = media::time_of(whole_millisecond_after(*known.time + kLatencyLead));
+  const Duration lead = context_.show.plant.lead_of_version(kLatencyLead);
+  if (known.time) revision.latency_from = media::time_of(whole_millisecond_after(*known.time + lead));
   std::vector<const OtherVersion*> forks;
   std::vector<Bytes> sides{context_.show.document};
   for (const auto& [digest, other] : context_.others.all()) {
@@ -562,8 +563,9 @@ void Applies::note_changes() {
   being_removed_.clear();
   being_patched_.clear();
   forced_off_.clear();
+  coming_.reset();
   if (!shared.is_changing_version()) return;
-  const Result<CompiledShow> next = context_.compiler.compile(bytes_in(shared.latest().version().document()));
+  Result<CompiledShow> next = context_.compiler.compile(bytes_in(shared.latest().version().document()));
   if (!next) return;
   // A receiver cannot tell whether the crew's backup source came after the file's.
   for (const Plant::Device& device : context_.show.plant.devices) {
@@ -598,6 +600,13 @@ void Applies::note_changes() {
   for (const Plant::Stream& stream : context_.show.plant.streams) {
     if (shrinks(stream, next->plant)) being_removed_.insert(stream.source.stream.uid);
   }
+  coming_ = std::move(*next);
+}
+
+Result<CompiledShow> Applies::take_compiled(const proto::ShowVersion& version) {
+  std::optional<CompiledShow> coming = std::exchange(coming_, std::nullopt);
+  if (coming && changes_of_ == id_of(version.id())) return std::move(*coming);
+  return context_.compiler.compile(bytes_in(version.document()));
 }
 
 /// An apply that only keepers had was judged without the patches that this store has taken since. It is taken back if

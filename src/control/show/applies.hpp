@@ -102,6 +102,8 @@ class Applies {
   bool insists() const { return insists_; }
   /// Brings is_being_removed() and being_patched() up to date.
   void note_changes();
+  /// The version that has just committed. It was compiled when it was written, as a rule.
+  Result<CompiledShow> take_compiled(const proto::ShowVersion& version);
   /// Closes the applies that are through, and tells the host of the outcomes that have committed.
   LocalTime run(LocalTime now);
 
@@ -145,6 +147,7 @@ class Applies {
   std::set<Uid> being_removed_;
   std::map<Uid, Patching> being_patched_;
   ShowId changes_of_;
+  std::optional<CompiledShow> coming_;  ///< that version, compiled
   ShowId reviewed_;
   /// The `switched_off` that counts while a request is being judged, or while is_attached() is.
   mutable const std::vector<std::string>* judged_off_ = nullptr;

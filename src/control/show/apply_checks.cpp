@@ -426,7 +426,7 @@ bool latency_is_changing(const ApplyFacts& facts) {
   const ShowTime from = facts.show.latency_change.from;
   // A controller that has just started cannot tell the time, and may have made the change a moment before.
   if (!facts.time) return from > ShowTime{} && facts.boxes.has_just_opened(facts.now);
-  return *facts.time < from + kTimeDoubt && from < *facts.time + 2 * kLatencyLead;
+  return *facts.time < from + kTimeDoubt && from < *facts.time + 2 * facts.show.plant.lead_of_version(kLatencyLead);
 }
 
 }  // namespace corvane::control

@@ -43,6 +43,7 @@ struct CompiledShow {
   /// It was stored in another kind of run than this controller's, such as a rehearsal. See ShowCompiler::settle.
   bool is_from_elsewhere = false;
   bool reuses_a_name = false;  ///< the apply that made it gave a name to another thing than had it before
+  std::shared_ptr<const show::Show> model{};  ///< only if it was read from `document`
 
   /// The switch of the present show that `member` is, if any. A switch that was removed and added again has a new uid
   /// in the show, and goes on speaking under its first.

@@ -64,6 +64,8 @@ class KeyServer {
   /// Whether a generation has been retired since the last call.
   bool take_retirement() { return std::exchange(has_retired_, false); }
 
+  const ControlTransport& transport() const { return transport_; }
+
  private:
   struct Speaker {
     std::vector<Holder> holders;  ///< the boxes that may speak for it, the likeliest first

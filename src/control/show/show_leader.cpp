@@ -135,8 +135,9 @@ void ShowLeader::serve_keys() {
 
 void ShowLeader::index() {
   const proto::ShowVersion& version = register_.running().version();
-  stored_ = std::make_shared<const StoredShow>(is_founded() ? stored_show(version)
-                                                            : StoredShow{first_.uid, 0, context_.file.document});
+  StoredShow stored = is_founded() ? stored_show(version) : StoredShow{first_.uid, 0, context_.file.document};
+  if (stored.document == context_.show.document) stored.model = context_.show.model;
+  stored_ = std::make_shared<const StoredShow>(std::move(stored));
   boxes_.index_members();
   context_.key_server.set_members(context_.show, context_.own_uid, context_.has_foreign_switches);
   context_.key_server.stop_serving();
@@ -510,7 +511,7 @@ void ShowLeader::end_save(LocalTime now) {
   is_stirred_ = true;
   has_closed_an_apply_ |= open_applies() < open_before;
   if (!is_founded() || id_of(register_.running()) == id()) return;
-  Result<CompiledShow> next = context_.compiler.compile(bytes_in(register_.running().version().document()));
+  Result<CompiledShow> next = applies_.take_compiled(register_.running().version());
   if (next) follow(std::move(*next), !register_.is_own_version());
 }
 

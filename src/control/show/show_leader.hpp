@@ -64,6 +64,7 @@ class ShowLeader {
   ShowId id() const { return stored_->id(); }
 
   /// Until then the file is listed unconfirmed, requests are queued, and no receiver is attached.
+  bool is_changing_version() const { return register_.is_changing_version(); }
   bool is_founded() const { return register_.is_founded(); }
   /// Whether neither the store nor any box that has been heard has a show, other than the one that the file founds.
   bool is_first_night() const { return others_.all().empty() && (!is_founded() || id() == first_); }

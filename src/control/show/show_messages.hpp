@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -14,6 +15,10 @@
 #include "media/latency.hpp"
 #include "media/transport.hpp"
 #include "timing/settings.hpp"
+
+namespace corvane::show {
+struct Show;
+}
 
 namespace corvane::control {
 
@@ -34,6 +39,7 @@ struct StoredShow {
   RequestKey request = 0;                       ///< of the last apply that led to it, if any
   std::vector<std::uint64_t> ancestors{};       ///< their digests
   std::optional<media::SampleTime> accepted{};  ///< when that apply was taken
+  std::shared_ptr<const show::Show> model{};    ///< what `document` reads as, unless nobody has read it yet
 
   ShowId id() const { return {uid, version, digest}; }
 };
