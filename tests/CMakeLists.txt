@@ -59,6 +59,11 @@ target_include_directories(engine_turns PRIVATE .)
 target_link_libraries(engine_turns PRIVATE corvane_nodes)
 set_target_properties(engine_turns PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 
+# The work of each request, for callgrind to count. blackbox/test_request_work.py runs it.
+add_executable(request_work probe/request_work.cpp)
+target_link_libraries(request_work PRIVATE corvane_api)
+set_target_properties(request_work PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+
 # Floods a switch's jack. blackbox/test_switch.py runs it.
 add_executable(rogue_node probe/rogue_node.cpp)
 target_link_libraries(rogue_node PRIVATE corvane_native)
