@@ -30,9 +30,13 @@ constexpr Duration kBetweenRetries = 20ms;
 
 /// Fewer than the server has connections. One more, and the oldest is answered at once: its client may well have gone.
 constexpr std::size_t kMostHeld = 384;
+/// Besides those. One more is told at once that the store does not have its request yet.
+constexpr std::size_t kMostAwaitingStore = 384;
 
 /// A longer body is read on another thread.
 constexpr std::size_t kLongestQuickBody = 256 << 10;
+/// Likewise, an answer about more is written there.
+constexpr std::size_t kFewReceivers = 64;
 
 /// A client that looks only at the status cannot take anything else for an acknowledgement.
 int status_of(const Reply& reply) {
@@ -57,6 +61,17 @@ std::string with_suggestion(const show::Show& show, const std::string& reason) {
   return reason + "; " + show::suggestion(unknown->name, names);
 }
 
+http::Response response_of(Reply reply, const Json& rest, const show::Show& show) {
+  if (reply.refusal == control::Refusal::unknown_name) reply.reason = with_suggestion(show, reply.reason);
+  Json view = view_of(reply);
+  view.update(rest);
+  if (reply.wait == control::Wait::sides_changed) view["code"] = kSidesChangedCode;
+  if (reply.wait == control::Wait::unheard_routes) view["code"] = "unheard-routes";
+  const int status = status_of(reply);
+  if (status >= 400) view["error"] = reply.reason;
+  return json_response(status, view);
+}
+
 Urgency urgency_of(const control::Request& request) {
   const auto* patch = std::get_if<control::Patch>(&request.action);
   const auto unmutes = [](const control::OutputEdit& it) {
@@ -72,6 +87,17 @@ class Changes {
 
   void submit(const Call& call, control::Request request) {
     const auto sent = std::make_shared<const control::Request>(std::move(request));
+    if (call.caller.role >= Role::operator_ || is_quick_to_check(*sent)) return submit_checked(call, sent);
+    service_.in_background(
+        call, [caller = call.caller, sent](const show::Show& show) { return check_zones(caller, *sent, show); },
+        [this, checked = call, sent, version = service_.version](const Result<>& allowed) {
+          Call with_check = checked;
+          with_check.zones_checked = {version, allowed};
+          submit_checked(with_check, sent);
+        });
+  }
+
+  void submit_checked(const Call& call, const std::shared_ptr<const control::Request>& sent) {
     const Urgency urgency = urgency_of(*sent);
     if (is_of_mutes(*sent) && !call.caller.is_late && !service_.knows_a_leader() &&
         service_.controller_queue.has_room_for(urgency))
@@ -133,8 +159,15 @@ class Changes {
   bool may_send_unsaved(const Call& call, const control::Request& request,
                         std::optional<control::ShowVersion>& checked) const {
     if (call.caller.role >= Role::operator_) return true;
-    checked = service_.version;
-    return service_.version != 0 && check_zones(call.caller, request, *service_.model);
+    const auto [version, allowed] = zones_of(call, request);
+    checked = version;
+    return version != 0 && allowed;
+  }
+
+  /// Whether a guest keeps to her zones, and by which version of the show.
+  std::pair<control::ShowVersion, Result<>> zones_of(const Call& call, const control::Request& request) const {
+    if (call.zones_checked) return *call.zones_checked;
+    return {service_.version, check_zones(call.caller, request, *service_.model)};
   }
 
   ControllerQueue::MuteAhead ahead_of(const Call& call, const std::shared_ptr<const control::Request>& request) const {
@@ -167,9 +200,9 @@ class Changes {
   void submit_for_guest(const Call& call, const std::shared_ptr<const control::Request>& request) {
     wait_of(call, 0);  // It may throw only while the router is calling.
     const auto check_and_submit = [this, call, request] {
-      if (const Result<> allowed = check_zones(call.caller, *request, *service_.model); !allowed)
-        return call.refuse(403, allowed.error().message);
-      const auto submission = [request, checked = service_.version](control::ControllerApi& desk) {
+      const auto [version, allowed] = zones_of(call, *request);
+      if (!allowed && version == service_.version) return call.refuse(403, allowed.error().message);
+      const auto submission = [request, checked = version](control::ControllerApi& desk) {
         if (desk.show()->version == checked && !desk.may_have_old_show()) return desk.submit(*request);
         return Reply{.id = request->id, .outcome = Outcome::unavailable, .reason = "the show is changing; try again"};
       };
@@ -179,28 +212,31 @@ class Changes {
   }
 
   void answer(const Call& call, Reply reply, const Json& rest = Json::object()) const {
-    if (reply.refusal == control::Refusal::unknown_name) reply.reason = with_suggestion(*service_.model, reply.reason);
-    Json view = view_of(reply);
-    view.update(rest);
-    if (reply.wait == control::Wait::sides_changed) view["code"] = kSidesChangedCode;
-    if (reply.wait == control::Wait::unheard_routes) view["code"] = "unheard-routes";
-    const int status = status_of(reply);
-    if (status >= 400) view["error"] = reply.reason;
-    call.answer(view, status);
+    if (reply.refusal != control::Refusal::unknown_name && reply.receivers.size() <= kFewReceivers)
+      return call.responder->respond(response_of(std::move(reply), rest, *service_.model));
+    const auto response = std::make_shared<http::Response>();
+    service_.server->in_background([response, reply = std::move(reply), rest,
+                                    show = service_.model] { *response = response_of(reply, rest, *show); },
+                                   [response, call] { call.responder->respond(std::move(*response)); });
   }
 
-  void answer_once_stored(const Call& call, const Reply& pending, Duration waited, const Json& rest = Json::object()) {
+  void answer_once_stored(const Call& call, const Reply& pending, Duration waited, const Json& rest = Json::object(),
+                          bool was_counted = false) {
     const auto use = [=, this](bool is_stored) {
+      awaiting_store_ -= was_counted ? 1 : 0;
       if (is_stored) return answer(call, pending, rest);
-      if (waited < kLeastWaitForStore)
+      if (waited < kLeastWaitForStore && awaiting_store_ < kMostAwaitingStore) {
+        ++awaiting_store_;
         return service_.server->after(kBetweenLooksAtStore, [=, this] {
-          answer_once_stored(call, pending, waited + kBetweenLooksAtStore, rest);
+          answer_once_stored(call, pending, waited + kBetweenLooksAtStore, rest, true);
         });
+      }
       Reply unsaved = pending;
       unsaved.reason += "; the store does not have it yet, so it would be lost with the controller";
       answer(call, unsaved, rest);
     };
-    service_.controller_queue.ask([id = pending.id](control::ControllerApi& desk) { return desk.has_stored(id); }, use);
+    service_.controller_queue.ask([id = pending.id](control::ControllerApi& desk) { return desk.has_stored(id); }, use,
+                                  Urgency::follow_up);
   }
 
   void answer_or_hold(const Call& call, const Reply& reply, Duration wait, Duration waited = {}) {
@@ -220,6 +256,7 @@ class Changes {
   ServiceThread& service_;
   std::map<Key, Call> held_;
   std::uint64_t calls_ = 0;
+  std::size_t awaiting_store_ = 0;
 };
 
 }  // namespace

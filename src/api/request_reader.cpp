@@ -149,6 +149,8 @@ control::Request read_settings(const Call& call, std::string_view body) {
   return read_request(call, body, [](Object& object, control::Request& request) {
     auto& patch = request.action.emplace<control::Patch>();
     const Value* edits = object.list("edits");
+    if (edits && edits->size() > control::kMostEdits)
+      object.reject("edits", fmt::format("holds at most {}", control::kMostEdits));
     for (std::size_t each = 0; edits && each < edits->size(); ++each)
       add_settings({(*edits)[each], fmt::format("edits[{}]", each)}, patch.settings);
     if (patch.settings.empty()) object.reject("edits", "must give at least one setting");

@@ -1,6 +1,8 @@
 #include "api/router.hpp"
 
+#include "base/pattern.hpp"
 #include "base/text.hpp"
+#include "control/request.hpp"
 #include "http/response_filter.hpp"
 #include "os/local_user.hpp"
 
@@ -160,6 +162,10 @@ void Router::handle_for(Caller caller, const http::Request& request, std::shared
   if (call.caller.role < (*endpoint)->needs) return call.responder->respond(forbidden(call.caller));
   call.only_reads = (*endpoint)->method == "GET";
   call.parameters.merge(http::query_of(request.target));
+  for (const char* name : {"receiver", "stream", "device"}) {
+    if (const std::string text = call.text(name); is_pattern(text) && text.size() > control::kLongestName)
+      return call.refuse(400, fmt::format("a pattern has at most {} characters", control::kLongestName));
+  }
   try {
     (*endpoint)->handler(call, request.body);
   } catch (const BadRequest& bad) {

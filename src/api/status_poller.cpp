@@ -84,7 +84,12 @@ std::optional<ShowTime> StatusPoller::show_time_at(Duration when) const {
 }
 
 void StatusPoller::look() {
-  controller_queue_.ask(alarms::Survey::of, [this](alarms::Survey survey) {
+  const auto question = [](const control::ControllerApi& desk) {
+    alarms::Survey survey;
+    desk.run_long_work([&] { survey = alarms::Survey::of(desk); });
+    return survey;
+  };
+  controller_queue_.ask(question, [this](alarms::Survey survey) {
     server_.after(alarms::kSurveyInterval, [this] { look(); });
     take(std::move(survey));
   });

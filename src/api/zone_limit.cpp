@@ -29,6 +29,14 @@ bool is_within(std::span<const std::string> zones, const std::string& receiver, 
 
 }  // namespace
 
+bool is_quick_to_check(const control::Request& request) {
+  constexpr std::size_t kFewEdits = 256;
+  constexpr std::size_t kFewNames = 8;
+  const auto* patch = std::get_if<control::Patch>(&request.action);
+  return !patch ||
+         (patch->edits.size() + patch->settings.size() <= kFewEdits && receiver_names(request).size() <= kFewNames);
+}
+
 Result<> check_zones(const Caller& caller, const control::Request& request, const show::Show& show) {
   const auto* patch = std::get_if<control::Patch>(&request.action);
   if (!patch || !has_only_edits(*patch)) return fail("{}, and this needs an operator's", describe_token(caller));

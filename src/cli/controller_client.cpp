@@ -193,6 +193,21 @@ bool ControllerClient::may_ask(const http::Address& leader, http::Client& standb
   return std::count(health["peers"].begin(), health["peers"].end(), Json(leader.url())) > 0;
 }
 
+/// A large list takes seconds, and to ask again would only start that afresh. So it is awaited for as long as its
+/// controller shows that it is alive, by turning away a request for nothing.
+Result<http::Response> ControllerClient::read(std::size_t controller, const http::Request& request, Duration patience,
+                                              Clock::time_point deadline) {
+  http::Client witness = client_for(controllers_[controller].address());
+  Clock::time_point next_look = Clock::now() + patience / 4;
+  const auto is_alive = [&] {
+    if (Clock::now() < next_look) return true;
+    const Result<http::Response> sign = witness.send({"GET", "/api/v1/-"}, patience * 3 / 4);
+    next_look = Clock::now() + patience / 4;
+    return sign && sign->status < 500;
+  };
+  return controllers_[controller].send(request, std::max<Duration>(patience, deadline - Clock::now()), is_alive);
+}
+
 /// The first answer that is final; or when the time is up, the one that says most.
 Result<http::Response> ControllerClient::persist(http::Request request, const Amend& amend) {
   if (const Result<> found = find_controllers(); !found) return tl::unexpected(found.error());
@@ -204,7 +219,8 @@ Result<http::Response> ControllerClient::persist(http::Request request, const Am
   for (std::size_t tries = 0, next = last_to_answer_, in_turn = next;
        tries <= controllers_.size() || Clock::now() < deadline; ++tries) {
     const Clock::time_point sent = Clock::now();
-    Result<http::Response> response = controllers_[next].send(request, patience);
+    Result<http::Response> response = request.method == "GET" ? read(next, request, patience, deadline)
+                                                              : controllers_[next].send(request, patience);
     const Result<bool> is_amended = response && amend ? amend(*response, request.body) : false;
     if (!is_amended) return tl::unexpected(is_amended.error());
     if (*is_amended && response->status == 503) response = controllers_[next].send(request, patience);

@@ -94,6 +94,8 @@ class ControllerClient {
   http::Client client_for(const http::Address& address) const;
   std::size_t position_of(const http::Address& address);
   bool may_ask(const http::Address& leader, http::Client& standby, Duration patience) const;
+  Result<http::Response> read(std::size_t controller, const http::Request& request, Duration patience,
+                              std::chrono::steady_clock::time_point deadline);
   /// Given an answer, it may edit the request's body for the next try. True if it did.
   using Amend = std::function<Result<bool>(const http::Response& answer, std::string& body)>;
   Result<http::Response> persist(http::Request request, const Amend& amend = {});

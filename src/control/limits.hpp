@@ -8,6 +8,9 @@ namespace corvane::control {
 /// Each is compared with every receiver's name.
 inline constexpr std::size_t kMostPatterns = 100;
 
+/// Each is compared with every stream of the show, and with the others. A restore may have more.
+inline constexpr std::size_t kMostForeignStreams = 2048;
+
 /// A request's edits may act on so many outputs, counting repeats, and on each output of its receivers so many times
 /// more.
 inline constexpr std::size_t kMostOutputsCovered = 100'000;

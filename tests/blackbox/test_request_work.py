@@ -91,8 +91,7 @@ class Probe:
 def make_requests(probe, sites):
     ask, rack, show = probe.ask, "site-1-rack-1", show_of(sites)
     endpoints = {(it["method"], it["path"]) for it in json.loads(ask("GET", "/api/v1"))["endpoints"]}
-    for attempt in range(3):
-        ask("POST", "/show/reset", {"text": show, "may_remove": ["*"], **ALL_OFF}, name=f"to found it, {attempt}")
+    ask("POST", "/show/reset", {"text": show, "may_remove": ["*"], **ALL_OFF})
     probe.tell({"name": "survey"})
 
     racks = [f"site-{site}-rack-{each}" for site in range(1, sites + 1) for each in range(1, RACKS + 1)]

@@ -188,7 +188,7 @@ TEST_F(MutesPastLongWork, SoundAtEachStageOfAnApplyAndThenRunAsUsual) {
   });
   const Blob file = model.edited_file([&](Plant& plant) { plant.devices[0].delay_samples = 48; });
   ASSERT_EQ(ask(ApplyShow{file}, 2s).outcome, Outcome::acknowledged);
-  EXPECT_GE(mutes.size(), 3) << "it is planned, compiled once it has committed, and queued for each receiver";
+  EXPECT_GE(mutes.size(), 2) << "it is planned and compiled, and then queued for each receiver";
   desk().run_long_work_with({});
 
   for (int which = 0; const Request& each : mutes) {

@@ -94,6 +94,8 @@ class LoneController final : control::Outlet {
     controller_.run_long_work_with([this](const Work& work) { counter_.count_as("apart", work); });
     service_.wake_with([this] { is_woken_ = true; });
     controller_.on_opened({});
+    settle();
+    hear_a_spare(show.uid, show.nodes[node_].uid);
     for (int second = 0; second < 6; ++second, now_ += 1s) settle();
   }
 
@@ -116,7 +118,24 @@ class LoneController final : control::Outlet {
   }
 
  private:
-  void send(Leg /*leg*/, Uid /*to*/, Bytes /*datagram*/) override {}
+  /// A show is founded only once some box has been heard.
+  void hear_a_spare(Uid show, Uid controller) {
+    control::proto::ShowReport report;
+    report.set_box("spare");
+    report.set_life(1);
+    report.set_file_show(show);
+    const control::Holder spare = control::holder_of(report.box());
+    for (int each = 1; each < 30; ++each, now_ += 100ms) {
+      report.set_sequence(each);
+      control::ControlTransport(spare, *this).send(controller, report, {spare});
+      settle();
+    }
+  }
+
+  void send(Leg leg, Uid /*to*/, Bytes datagram) override {
+    if (control::ControlTransport::sender_of(datagram) == control::holder_of("spare"))
+      controller_.on_datagram(leg, datagram, now_);
+  }
   void commit(Transaction /*transaction*/) override { is_committing_ = true; }
   control::KeyStore& keys() override { return keys_; }
 

@@ -4,6 +4,7 @@
 
 #include "base/overloaded.hpp"
 #include "base/pattern.hpp"
+#include "base/progress.hpp"
 #include "control/table/backup_fit.hpp"
 #include "control/table/edit.hpp"
 #include "control/table/settings.hpp"
@@ -82,6 +83,16 @@ Checked<> give_backup(proto::Route& route, const proto::Route& asked, const Plan
   return {};
 }
 
+/// It stops once there are too many.
+std::size_t count_foreign_streams(const std::vector<Edit>& edits) {
+  std::set<StreamId> streams;
+  for (const Edit& edit : edits) {
+    if (edit.foreign) streams.insert(foreign_source(edit.stream, *edit.foreign).stream.id);
+    if (streams.size() > kMostForeignStreams) break;
+  }
+  return streams.size();
+}
+
 proto::Op erasure_of(const std::string& scene) {
   proto::Op op;
   op.set_erase(scene);
@@ -113,6 +124,12 @@ void Intake::index_names() {
   }
   for (const Plant::Stream& stream : show_.plant.streams) {
     if (!stream.removed) streams_[stream.source.name] = stream.source.stream.id;
+  }
+}
+
+void Intake::end_request(bool was_taken) {
+  for (const StreamId stream : std::exchange(learnt_, {})) {
+    if (!was_taken) show_.plant.foreign.erase(stream);
   }
 }
 
@@ -179,6 +196,7 @@ Checked<const Source*> Intake::stream_of(const Edit& edit, bool restores) const 
                   "give a foreign stream a name of 1 to {} plain characters that the show does not use", kLongestName);
   }
   const Source source = foreign_source(edit.stream, *edit.foreign);
+  if (!restores && !plant.knows(source.stream.id)) learnt_.push_back(source.stream.id);
   plant.learn({source});
   if (const Source& known = plant.stream(source.stream.id).source; known == source) return &known;
   return reject(Refusal::invalid, "by rare chance {} has another stream's digest; give it another name", edit.stream);
@@ -232,9 +250,12 @@ Checked<> Intake::add_edit(const Edit& edit, const Plant::Device& device, bool r
 Checked<Parts> Intake::split(const std::vector<Edit>& edits, bool restores) const {
   const std::size_t most_edits = restores ? kMostEditsOfARestore : kMostEdits;
   if (edits.size() > most_edits) return reject(Refusal::invalid, "a request holds at most {} edits", most_edits);
+  if (!restores && count_foreign_streams(edits) > kMostForeignStreams)
+    return reject(Refusal::invalid, "a request names at most {} foreign streams", kMostForeignStreams);
   Parts parts;
   Budget budget{most_edits};
   for (const Edit& edit : edits) {
+    note_progress();
     const Checked<Devices> devices = receivers_matching(edit.receiver, budget);
     if (!devices) return tl::unexpected(devices.error());
     for (const Plant::Device* device : *devices) {

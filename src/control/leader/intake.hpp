@@ -30,6 +30,9 @@ class Intake {
   /// Call it when the show has changed.
   void index_names();
 
+  /// The plant forgets the foreign streams that only a request which was not taken has named.
+  void end_request(bool was_taken);
+
   /// Reads a few more scenes of a large restore, so that other requests can come between. True once split() is quick.
   bool read_ahead(const Patch& patch);
 
@@ -86,6 +89,7 @@ class Intake {
   std::map<std::string, Uid, std::less<>> devices_;
   std::map<std::string, StreamId, std::less<>> streams_;
   mutable std::map<std::string, Reading> readings_;  ///< by purpose, which has the backup's checksum
+  mutable std::vector<StreamId> learnt_;  ///< from the request in hand
 };
 
 }  // namespace corvane::control

@@ -118,7 +118,10 @@ Reply Requests::submit(const Request& request, bool was_sent, const std::string&
     return reject(asked, {Refusal::id_reused, kIdReused}, false);
   if (is_apply) return apply(asked);
   if (std::string why = show_.why_no_requests(now); !why.empty()) return unavailable(std::move(why));
-  return begin(asked);
+  intake_.end_request(true);
+  Reply reply = begin(asked);
+  intake_.end_request(reply.outcome != Outcome::unavailable && reply.refusal == Refusal::none);
+  return reply;
 }
 
 Requests::Traces Requests::trace(const Try& asked) const {
