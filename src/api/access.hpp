@@ -69,7 +69,7 @@ class Access {
   static Result<Holders> parse(const std::string& text, const std::filesystem::path& file);
 
   std::shared_ptr<const Holders> holders_ = std::make_shared<Holders>();  ///< replaced atomically
-  bool has_tokens_ = false;  ///< still true when the last has been revoked
+  bool has_tokens_ = false;                                               ///< still true when the last has been revoked
   bool trusts_every_user_ = false;
   std::vector<http::Address> peers_;
 };

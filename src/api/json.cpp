@@ -10,8 +10,10 @@ namespace corvane::api {
 
 std::string text_of(const Json& value) { return value.dump(-1, ' ', false, Json::error_handler_t::replace); }
 
-http::Response json_response(int status, const Json& body) {
-  return {status, {{"content-type", "application/json"}, {"cache-control", "no-store"}}, text_of(body) + '\n'};
+http::Response json_response(int status, const Json& body) { return json_text_response(status, text_of(body)); }
+
+http::Response json_text_response(int status, std::string body) {
+  return {status, {{"content-type", "application/json"}, {"cache-control", "no-store"}}, std::move(body += '\n')};
 }
 
 http::Response error_response(int status, std::string_view why) { return json_response(status, {{"error", why}}); }

@@ -14,6 +14,17 @@ using Json = nlohmann::ordered_json;
 /// Never fails, whatever bytes a client has put in a name.
 std::string text_of(const Json& value);
 
+/// The text of a list that is too long to be held as values.
+class JsonList {
+ public:
+  void add(const Json& value) { text_.append(text_.size() > 1 ? "," : "").append(text_of(value)); }
+  std::string finish() { return std::move(text_ += ']'); }
+
+ private:
+  std::string text_ = "[";
+};
+
+http::Response json_text_response(int status, std::string body);
 http::Response json_response(int status, const Json& body);
 http::Response error_response(int status, std::string_view why);
 

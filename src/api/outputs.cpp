@@ -9,6 +9,9 @@ namespace corvane::api {
 namespace {
 
 using control::Setting;
+using Devices = std::vector<control::ListedDevice>;
+
+constexpr std::size_t kFewOutputs = 10'000;
 
 struct Names {
   std::optional<std::string> stream;
@@ -80,8 +83,8 @@ void get_outputs(Service& service, const Call& call) {
   const auto end = first + static_cast<int>(call.number("channels", call.text("output").empty() ? kMost : 1, kMost));
   const std::string pattern = call.text("receiver").empty() ? "*" : call.text("receiver");
   const std::uint64_t limit = call.number("limit", kMost * kMost, kMost * kMost);
-  const auto answer = [=, &service](const std::vector<control::ListedDevice>& devices) {
-    Json views = Json::array();
+  const auto list = [=, call = Call{.parameters = call.parameters}](const Devices& devices, const show::Show& show) {
+    JsonList views;
     std::uint64_t total = 0;
     bool exists = false;
     const std::string sought = show::folded(call.text("find"));
@@ -92,21 +95,35 @@ void get_outputs(Service& service, const Call& call) {
       if (!matches(pattern, device.name)) continue;
       for (int index = first; index < end && index < std::ssize(device.outputs); ++index) {
         exists = true;
-        if (!sought.empty() && !is_called(sought, service.show, device, index)) continue;
+        if (!sought.empty() && !is_called(sought, show, device, index)) continue;
         if (!stream.empty() && !has_source(stream, device, index)) continue;
-        if (!zone.empty() && service.show.nodes[device.node].zone != zone) continue;
+        if (!zone.empty() && show.nodes[device.node].zone != zone) continue;
         if (only_muted && device.outputs[index].settings[Setting::mute] == 0) continue;
-        if (++total <= limit) views.push_back(view_of(service.show, device, index));
+        if (++total <= limit) views.add(view_of(show, device, index));
       }
     }
-    if (exists || is_pattern(pattern)) return call.answer({{"outputs", std::move(views)}, {"total", total}});
-    const std::vector<std::string_view> names = show::names_of(service.listed.nodes);
-    if (std::ranges::count(names, pattern) > 0) return call.refuse(404, pattern + " has no such output");
+    if (exists || is_pattern(pattern))
+      return json_text_response(200, fmt::format(R"({{"outputs":{},"total":{}}})", views.finish(), total));
+    std::vector<std::string_view> names;
+    for (const show::Node& node : show.nodes) {
+      if (!node.removed) names.push_back(node.name);
+    }
+    if (std::ranges::count(names, pattern) > 0) return error_response(404, pattern + " has no such output");
     const std::string name = pattern.substr(0, control::kLongestName);
-    call.refuse(404, fmt::format("the show has no receiver named \"{}\"; {}", name, show::suggestion(name, names)));
+    return error_response(404, fmt::format("the show has no receiver named \"{}\"; {}", name, show::suggestion(name, names)));
+  };
+  const auto answer = [=, &service](const std::shared_ptr<const Devices>& devices) {
+    const auto work = [list, devices](const show::Show& show) { return list(*devices, show); };
+    const auto send = [call](http::Response response) { call.responder->respond(std::move(response)); };
+    // Other reads, such as the console's, do not wait for a long list.
+    std::size_t outputs = 0;
+    for (const control::ListedDevice& device : *devices) outputs += device.outputs.size();
+    is_pattern(pattern) && std::min<std::uint64_t>(outputs, limit) > kFewOutputs ? service.in_background(call, work, send)
+                                                                  : send(work(service.show));
   };
   service.ask_about_show(
-      call, [](control::ControllerApi& desk) { return desk.devices(); }, answer, pattern == "*");
+      call, [](control::ControllerApi& desk) { return std::make_shared<const Devices>(desk.devices()); }, answer,
+      pattern == "*");
 }
 
 /// `notice` is null if the box has never been heard.

@@ -18,7 +18,8 @@ void ReadQueue::handle(http::Request request, std::shared_ptr<http::Responder> r
     return router_.handle(std::move(request), std::move(responder));
   std::deque<Read>& reads = waiting_[router_.access().identify(request.headers).name];
   if (reads.size() >= kMostWaiting) {
-    return responder->respond(error_response(429, fmt::format("{} of your requests are waiting already", kMostWaiting)));
+    return responder->respond(
+        error_response(429, fmt::format("{} of your requests are waiting already", kMostWaiting)));
   }
   reads.push_back({std::move(request), std::move(responder)});
   if (!serving_) serve_next();

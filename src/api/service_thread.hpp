@@ -70,7 +70,8 @@ class ServiceThread {
         call,
         [outcome, work = std::move(work), running = model, client = call.responder.get()] {
           try {
-            *outcome = client->has_gone() ? tl::unexpected(error_response(503, kClientHasGone)) : Outcome(work(*running));
+            *outcome =
+                client->has_gone() ? tl::unexpected(error_response(503, kClientHasGone)) : Outcome(work(*running));
           } catch (const BadRequest& bad) {
             *outcome = tl::unexpected(error_response(400, bad.why));
           } catch (const std::exception& error) {

@@ -14,7 +14,8 @@ control::Reply submit(control::ControllerApi& desk, ShowEdit edit) {
     if (const Result<show::Show> file = model_of(*stored).and_then(make_file)) {
       apply.file = to_document(*file);
     } else {
-      // The controller keeps the refusal. And a retry may find its edit made, which the controller knows by its purpose.
+      // The controller keeps the refusal. And a retry may find its edit made, which the controller knows by its
+      // purpose.
       apply.mistake = file.error().message;
     }
   });

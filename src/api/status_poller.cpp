@@ -53,7 +53,8 @@ std::uint64_t digest_of(const std::vector<control::ListedDevice>& devices) {
 
 }  // namespace
 
-StatusPoller::StatusPoller(const show::Show& show, NodeId home, http::Executor& server, ControllerQueue& controller_queue)
+StatusPoller::StatusPoller(const show::Show& show, NodeId home, http::Executor& server,
+                           ControllerQueue& controller_queue)
     : show_(show),
       server_(server),
       controller_queue_(controller_queue),

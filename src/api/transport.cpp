@@ -40,7 +40,8 @@ void add(std::vector<media::Playback>& changes, const media::Playback& change, m
   changes.push_back(change);
 }
 
-Result<> change_takes(std::vector<media::Take>& takes, const TransportRequest& asked, media::SampleTime now, media::SampleTime at) {
+Result<> change_takes(std::vector<media::Take>& takes, const TransportRequest& asked, media::SampleTime now,
+                      media::SampleTime at) {
   const bool is_open = !takes.empty() && takes.back().until == media::SampleTime{};
   if (!is_open && asked.verb == Verb::stop_take) return fail("no take is being recorded");
   const media::Take last = takes.empty() ? media::Take{} : takes.back();
@@ -137,9 +138,8 @@ control::Reply submit(control::ControllerApi& desk, TransportRequest asked) {
     ++transport.changes;
     const bool is_take = asked.verb == Verb::start_take || asked.verb == Verb::stop_take;
     if (!is_take) restate(transport, desk.file_place(transport.last_command().from));
-    return (is_take ? change_takes(transport.takes, asked, now, at) : change_playback(show, transport, asked, now, at)).map([&] {
-      return std::move(show);
-    });
+    return (is_take ? change_takes(transport.takes, asked, now, at) : change_playback(show, transport, asked, now, at))
+        .map([&] { return std::move(show); });
   };
   return submit(desk, ShowEdit{asked.request, make_file});
 }

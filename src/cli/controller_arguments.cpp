@@ -64,7 +64,9 @@ class StoreAndServer final : public assembly::ControllerServices {
   platform::Disk& store() override { return *store_; }
 
   void attend(control::ControllerApi& desk) override { service_.attend(desk); }
-  void send_mutes_ahead(control::ControllerApi& desk) override { service_.front.controller_queue.send_mutes_ahead(desk); }
+  void send_mutes_ahead(control::ControllerApi& desk) override {
+    service_.front.controller_queue.send_mutes_ahead(desk);
+  }
 
   void wake_with(const std::function<void()>& wake) override {
     store_->wake_with(wake);

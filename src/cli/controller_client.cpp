@@ -219,8 +219,8 @@ Result<http::Response> ControllerClient::persist(http::Request request, const Am
   for (std::size_t tries = 0, next = last_to_answer_, in_turn = next;
        tries <= controllers_.size() || Clock::now() < deadline; ++tries) {
     const Clock::time_point sent = Clock::now();
-    Result<http::Response> response = request.method == "GET" ? read(next, request, patience, deadline)
-                                                              : controllers_[next].send(request, patience);
+    Result<http::Response> response =
+        request.method == "GET" ? read(next, request, patience, deadline) : controllers_[next].send(request, patience);
     const Result<bool> is_amended = response && amend ? amend(*response, request.body) : false;
     if (!is_amended) return tl::unexpected(is_amended.error());
     if (*is_amended && response->status == 503) response = controllers_[next].send(request, patience);

@@ -167,7 +167,8 @@ LocalTime ControlTransport::taken_in_by(Uid to, LocalTime now) const {
   const Queue& queue = found->second;
   if (queue.messages.empty()) return queue.taken_in_by;
   for (const Outgoing& message : queue.messages)
-    now += (message.header.count - message.header.index) * queue.piece_time + message.header.count * kTimeToTakeInAPiece;
+    now +=
+        (message.header.count - message.header.index) * queue.piece_time + message.header.count * kTimeToTakeInAPiece;
   return now;
 }
 

@@ -63,12 +63,12 @@ class ControlTransport {
   /// Of the slowest link on the way. A recipient that has none is paced for a link of 100 Mb/s.
   void set_link_rate(Uid to, double bits_per_second, Duration byte_time = {});
 
-  /// How long the pieces of a message of that size take, if it has the line to itself; and how long they hold up those of
-  /// other recipients. Both are zero unless it is paced.
+  /// How long the pieces of a message of that size take, if it has the line to itself; and how long they hold up those
+  /// of other recipients. Both are zero unless it is paced.
   std::pair<Duration, Duration> pace_of(Uid to, std::size_t bytes) const;
 
-  /// When the recipient will have had time to take in the long messages that it has been sent, at the soonest. To repeat
-  /// one before then would only redo work.
+  /// When the recipient will have had time to take in the long messages that it has been sent, at the soonest. To
+  /// repeat one before then would only redo work.
   LocalTime taken_in_by(Uid to, LocalTime now) const;
 
   /// Sends the pieces that are due, and says when more will be.

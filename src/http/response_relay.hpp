@@ -20,9 +20,8 @@ class ResponseRelay final : public Responder {
   }
 
   void respond(Response response) override {
-    server_.post([shared = shared_, response = std::move(response)]() mutable {
-      shared->client->respond(std::move(response));
-    });
+    server_.post(
+        [shared = shared_, response = std::move(response)]() mutable { shared->client->respond(std::move(response)); });
   }
 
   void begin_stream(Response response) override {

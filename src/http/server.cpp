@@ -361,7 +361,8 @@ class AsioServer final : public Server {
  public:
   AsioServer(const Address& address, std::optional<asio::ssl::context> tls)
       : tls_(std::move(tls)),
-        acceptor_(own_.context, *tcp::resolver(own_.context).resolve(address.host, std::to_string(address.port)).begin()),
+        acceptor_(own_.context,
+                  *tcp::resolver(own_.context).resolve(address.host, std::to_string(address.port)).begin()),
         address_{address.host, acceptor_.local_endpoint().port(), tls_.has_value()} {}
 
   ~AsioServer() override { stop(); }

@@ -81,7 +81,8 @@ class Server : public Executor {
   virtual void start(Site& site) = 0;
   virtual void stop() = 0;
 
-  /// A thread beside the server's own, for work that must not keep the server from reading. It starts and stops with it.
+  /// A thread beside the server's own, for work that must not keep the server from reading. It starts and stops with
+  /// it.
   virtual Executor& second_thread() { return *this; }
 };
 

@@ -10,7 +10,12 @@ import pytest
 import turn_probe
 
 PROBE = turn_probe.LIBRARY.with_name("request_work")
-RACKS = 100
+RACKS, DEVICES_OF_A_SITE = 100, 125
+MOST_GROWTH = 4.5  # maps add a logarithm
+# Instructions for each device that is added. The first allows only a look through the names, as for a guest's zones.
+MOST_IN_FRONT = 150
+MOST_IN_FRONT_FOR_ITS_RACKS = 25_000  # where the request or its answer names them all
+MOST_IN_A_TURN = 25_000  # between two chances to send a mute: some 30 ms at ten sites
 TOKENS = "operator anna anna-0123456789abcdef\noperator guy guy-0123456789abcdef zone=site-1\n"
 ALL_OFF = {"switched_off": ["*"]}
 SITE = """
@@ -81,11 +86,8 @@ class Probe:
             "token": f"{who}-0123456789abcdef", "body": json.dumps(body) if body is not None else "",
         })
         self.asked.add((method, path))
-        self.statuses[name] = answer["status"], answer["body"][:200]
+        self.statuses[name] = answer["status"]
         return answer["body"]
-
-    def ask_of(self, method, path, thing, body=None, query=""):
-        return self.ask(method, path.replace("{name}", thing), body, query)
 
 
 def make_requests(probe, sites):
@@ -116,15 +118,15 @@ def make_requests(probe, sites):
     ask("POST", "/outputs", {"edits": [{"receiver": "no-such-rack", "muted": True}]}, name="of an unknown rack")
     ask("POST", "/outputs/tone", {"receiver": rack, "output": 1})
     edit = {"action": "add", "receiver": rack, "output": 2, "stream": "site-1-mic-2"}
-    ask("POST", "/routes", {"id": "patch", "edits": [edit]})
+    patch = json.loads(ask("POST", "/routes", {"edits": [edit]}))["id"]
     ask("POST", "/routes", {"edits": [{**edit, "receiver": it, "stream": it[:6] + "-mic-3"} for it in racks]}, name="of every rack")
-    foreign = [{**edit, "stream": "foreign", "sdp": sdp_of(each)} for each in range(1500 * sites)]
-    ask("POST", "/routes", {"edits": foreign}, name="a guest's many SDPs", who="guy")
-    ask("PUT", "/scenes/{scene}", {}, scene="act")
+    foreign = [{**edit, "stream": "foreign", "sdp": sdp_of(each)} for each in range(2100 * sites)]
+    ask("POST", "/routes", {"edits": foreign}, name="with SDPs for every rack", who="guy")
+    ask("PUT", "/scenes/{scene}", {}, name="of every rack", scene="act")
     ask("POST", "/scenes/{scene}/recall", {}, scene="act")
     ask("GET", "/scenes/{scene}", scene="act")
-    ask("DELETE", "/armed/{request}", request="patch")
-    ask("GET", "/requests/{id}", id="patch")
+    ask("DELETE", "/armed/{request}", request=patch)
+    ask("GET", "/requests/{id}", id=patch)
     ask("POST", "/orders", {"order": "accept-cable", "node": rack})
     ask("PUT", "/shelf/{key}", {}, key="store")
     ask("DELETE", "/shelf/{key}", {}, key="store")
@@ -133,7 +135,7 @@ def make_requests(probe, sites):
     ask("GET", "/devices/{device}", device=rack)
     ask("GET", "/devices/{device}/meters", device=rack)
     ask("GET", "/streams/{stream}/sdp", stream="site-1-mic-1")
-    ask("GET", "/what-if", query="event=kill+site-1-red")
+    ask("GET", "/what-if", query="event=kill+node%3Dsite-1-red")
     ask("GET", "/routes", query="receiver=" + "*" * 60, name="by a pattern")
     ask("GET", "/metrics")
     ask("GET", "/x-nmos/node/v1.3/receivers")
@@ -142,7 +144,7 @@ def make_requests(probe, sites):
     for method, path in sorted(endpoints - probe.asked):
         if method == "GET" and "{" not in path:
             ask(method, path)
-    ask("DELETE", "/scenes/{scene}", scene="act")
+    ask("DELETE", "/scenes/{scene}", name="of every rack", scene="act")
 
     def shape(endpoint):
         return endpoint[0], re.sub(r"{\w+}", "{}", endpoint[1])
@@ -173,6 +175,17 @@ def count_work(folder, sites):
 def test_no_request_costs_more_than_its_share_of_a_larger_plant(tmp_path):
     with concurrent.futures.ThreadPoolExecutor() as pool:
         (one, longest_of_one, answers), (four, longest, more_answers) = pool.map(lambda n: count_work(tmp_path / str(n), n), (1, 4))
+    assert answers == more_answers and answers["POST /api/v1/labels"] == answers["PUT /api/v1/show"] == 202
+    added = 3 * DEVICES_OF_A_SITE
+    faults = []
     for name in ["survey", *answers]:
-        print(f"{name:48} {one[name] // 1000:7} x{four[name] / one[name]:.1f} front {one['front', name] // 1000:6} {four['front', name] // 1000:6}",
-              f"ctl {longest_of_one['controller', name] // 1000:6} {longest['controller', name] // 1000:6}", *more_answers.get(name, "")[:1], repr(more_answers.get(name, "  ")[1][:110]) if more_answers.get(name, (0,))[0] > 200 else "")
+        front = (four["front", name] - one["front", name]) // added
+        turn = (longest["controller", name] - longest_of_one["controller", name]) // added
+        print(f"{name:48} {four[name] / one[name]:.1f} times {one[name]:10}; for each device {front:6} in front, {turn:6} in a turn")
+        if four[name] > MOST_GROWTH * one[name]:
+            faults.append(f"{name} grows faster than the plant")
+        if front > (MOST_IN_FRONT_FOR_ITS_RACKS if "every rack" in name else MOST_IN_FRONT):
+            faults.append(f"{name} grows where mutes are read")
+        if turn > MOST_IN_A_TURN and name != "POST /api/v1/outputs of every rack":
+            faults.append(f"{name} keeps the controller from mutes")
+    assert not faults

@@ -91,9 +91,27 @@ Catalogue::Catalogue(const show::Show& show, const http::Address& address, Liste
 
 bool Catalogue::follow_show() {
   auto before = std::exchange(resources_, {});
+  // A plant has a receiver for each output, so only those of a device that has changed are made again.
+  auto kept = std::exchange(before[static_cast<int>(Kind::receiver)], {});
+  auto former = std::exchange(devices_, {});
   add_node(address_);
   for (NodeId node = 0; node < show_.nodes.size(); ++node) {
-    if (is_listed_device(show_.nodes[node])) add_device(node, address_.url());
+    const show::Node& device = show_.nodes[node];
+    if (!is_listed_device(device)) continue;
+    const std::string id = id_of(Kind::device, device.uid);
+    const Outputs outputs{node, device.name, device.outputs, device.first_display, device.displays, device.labels.texts};
+    Json& resource = add_device(node, address_.url());
+    if (const auto old = former.find(id); old != former.end() && old->second == outputs) {
+      resource["receivers"] = before[static_cast<int>(Kind::device)][id]["receivers"];
+      former.erase(old);
+    } else {
+      add_receivers(node);
+    }
+    devices_.emplace(id, outputs);
+  }
+  for (const auto& [id, outputs] : former) {
+    for (const Json& receiver : before[static_cast<int>(Kind::device)][id]["receivers"])
+      before[static_cast<int>(Kind::receiver)].insert(kept.extract(receiver.get<std::string>()));
   }
   for (const show::Stream& stream : show_.streams) {
     if (!stream.removed) add_stream(stream, address_.url());
@@ -108,6 +126,8 @@ bool Catalogue::follow_show() {
       if (!old || old.mapped() != resource || is_redescribed) publish(static_cast<Kind>(kind), resource);
     }
   }
+  kept.merge(resources_[static_cast<int>(Kind::receiver)]);
+  resources_[static_cast<int>(Kind::receiver)] = std::move(kept);
   return std::ranges::any_of(before, [](const auto& gone) { return !gone.empty(); });
 }
 
@@ -167,16 +187,20 @@ void Catalogue::add_node(const http::Address& address) {
        {"interfaces", std::move(interfaces)}});
 }
 
-void Catalogue::add_device(NodeId node, const std::string& url) {
+Json& Catalogue::add_device(NodeId node, const std::string& url) {
   const show::Node& device = show_.nodes[node];
   const Json control = {{"type", "urn:x-nmos:control:sr-ctrl/v1.1"}, {"href", url + "/x-nmos/connection/v1.1/"}};
-  add(Kind::device, id_of(Kind::device, device.uid), device.name,
+  return add(Kind::device, id_of(Kind::device, device.uid), device.name,
       {{"tags", asset_tags(show_.name + "/" + device.name, kFunctions[static_cast<int>(device.kind)])},
        {"type", "urn:x-nmos:device:generic"},
        {"node_id", node_id()},
        {"senders", Json::array()},
        {"receivers", Json::array()},
        {"controls", Json::array({control})}});
+}
+
+void Catalogue::add_receivers(NodeId node) {
+  const show::Node& device = show_.nodes[node];
   for (media::OutputId output = 0; output < device.outputs; ++output) {
     const bool pictures = device.is_display(output);
     const Json types = pictures ? Json::array({"video/raw"}) : Json::array({"audio/L24", "audio/L16"});
@@ -265,9 +289,9 @@ void Catalogue::follow_addresses(const std::vector<control::ListedDevice>& devic
   for (auto& [id, resource] : resources_[static_cast<int>(Kind::sender)]) {
     Terminal& sender = terminals_.at(id);
     if (show_.streams[sender.index].media.flows.red.source != wire::Ipv4{}) continue;
-    const auto device = std::ranges::find(devices, sender.node, &control::ListedDevice::node);
+    const auto device = std::ranges::lower_bound(devices, sender.node, {}, &control::ListedDevice::node);
     const std::uint16_t port =
-        device != devices.end() && device->addresses ? media::pairing_port(*device->addresses) : 0;
+        device != devices.end() && device->node == sender.node && device->addresses ? media::pairing_port(*device->addresses) : 0;
     if (std::exchange(sender.pairing_port, port) != port) publish(Kind::sender, resource);
   }
 }

@@ -57,9 +57,22 @@ class Catalogue {
   void follow_addresses(const std::vector<control::ListedDevice>& devices);
 
  private:
+  /// All that a device's receivers are made from.
+  struct Outputs {
+    NodeId node = 0;
+    std::string device;
+    int count = 0;
+    int first_display = 0;
+    int displays = 0;
+    std::vector<std::string> labels;
+
+    bool operator==(const Outputs&) const = default;
+  };
+
   Json& add(Kind kind, const std::string& id, std::string_view label, const Json& body);
   void add_node(const http::Address& address);
-  void add_device(NodeId node, const std::string& url);
+  Json& add_device(NodeId node, const std::string& url);
+  void add_receivers(NodeId node);
   void add_stream(const show::Stream& stream, const std::string& url);
   void add_terminal(const Terminal& terminal, const std::string& label, Json body);
   bool has_new_sdp(const std::string& sender);
@@ -71,6 +84,7 @@ class Catalogue {
   std::array<std::map<std::string, Json>, kKindNames.size()> resources_;
   std::map<std::string, Terminal> terminals_;
   std::map<std::string, std::string> sdps_;  ///< by sender, as far as the show decides them
+  std::map<std::string, Outputs> devices_;
   std::int64_t version_ = 0;
 };
 

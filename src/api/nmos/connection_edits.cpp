@@ -26,8 +26,8 @@ bool carries_on(const control::Feed& feed, const control::Feed& next) {
 }  // namespace
 
 const control::ListedDevice* Connections::device(NodeId node) const {
-  const auto found = std::ranges::find(devices_, node, &control::ListedDevice::node);
-  return found == devices_.end() ? nullptr : &*found;
+  const auto found = std::ranges::lower_bound(devices_, node, {}, &control::ListedDevice::node);
+  return found == devices_.end() || found->node != node ? nullptr : &*found;
 }
 
 const media::Route* Connections::route_feeding(const Terminal& terminal) const {

@@ -145,9 +145,9 @@ void Node::serve_resources(Kind kind) {
   const std::map<std::string, Json>& resources = catalogue_.all(kind);
   add("GET", path, [this, &resources](const Call& call, auto) {
     when_fresh(call, [call, &resources] {
-      Json list = Json::array();
-      for (const auto& each : resources) list.push_back(each.second);
-      call.answer(list);
+      JsonList list;
+      for (const auto& each : resources) list.add(each.second);
+      call.responder->respond(json_text_response(200, list.finish()));
     });
   });
   add("GET", path + "/{id}", [this, kind, &resources](const Call& call, auto) {

@@ -89,7 +89,7 @@ class Intake {
   std::map<std::string, Uid, std::less<>> devices_;
   std::map<std::string, StreamId, std::less<>> streams_;
   mutable std::map<std::string, Reading> readings_;  ///< by purpose, which has the backup's checksum
-  mutable std::vector<StreamId> learnt_;  ///< from the request in hand
+  mutable std::vector<StreamId> learnt_;             ///< from the request in hand
 };
 
 }  // namespace corvane::control

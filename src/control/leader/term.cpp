@@ -61,6 +61,7 @@ void Term::on_show_changed(bool is_from_nodes) {
     receivers_.follow(*show_.stored(), show_.is_founded(), is_from_nodes, now_);
     requests_.follow_show();
   });
+  has_queued_version_ = true;
   outcomes_.review_all();
   events_.emplace_back(ShowChanged{show_.id().version});
 }
@@ -123,8 +124,12 @@ std::optional<Transaction> Term::begin_commit(bool even_if_empty, LocalTime now)
   if (!has_unsaved && !even_if_empty && failure_.empty()) return std::nullopt;
   commit_began_ = now;
   Transaction transaction;
-  show_.begin_save(transaction);
-  receivers_.begin_save(transaction);
+  const auto save_show_and_receivers = [&] {
+    show_.begin_save(transaction);
+    receivers_.begin_save(transaction);
+  };
+  // A new version is in every mailbox.
+  std::exchange(has_queued_version_, false) ? run_long_work_(save_show_and_receivers) : save_show_and_receivers();
   outcomes_.begin_save(transaction);
   memos_.begin_save(transaction);
   return transaction;

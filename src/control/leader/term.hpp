@@ -69,6 +69,7 @@ class Term final : private ShowHost {
   std::string failure_;
   std::string damage_;
   bool has_old_store_ = false;
+  bool has_queued_version_ = false;  ///< since the last commit began
 };
 
 }  // namespace corvane::control

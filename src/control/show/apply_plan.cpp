@@ -11,6 +11,14 @@
 namespace corvane::control {
 namespace {
 
+/// A version's devices are in the order of their nodes, and a node keeps its position in all but a reset or a fork.
+const Plant::Device* with_its_uid(const Plant& next, const Plant::Device& device) {
+  auto found = std::ranges::lower_bound(next.devices, device.node, {}, &Plant::Device::node);
+  if (found == next.devices.end() || found->uid != device.uid)
+    found = std::ranges::find(next.devices, device.uid, &Plant::Device::uid);
+  return found == next.devices.end() ? nullptr : &*found;
+}
+
 int width_of(const media::Stream& stream) {
   const auto* audio = std::get_if<media::AudioFormat>(&stream.format);
   return audio ? audio->channels : 1;
@@ -357,8 +365,8 @@ Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& 
 }  // namespace
 
 const Plant::Device* same_in(const Plant& plant, const Plant::Device& device) {
-  const auto found = std::ranges::find(plant.devices, device.uid, &Plant::Device::uid);
-  return found != plant.devices.end() && !found->removed && found->birth == device.birth ? &*found : nullptr;
+  const Plant::Device* found = with_its_uid(plant, device);
+  return found && !found->removed && found->birth == device.birth ? found : nullptr;
 }
 
 const Plant::Stream* same_in(const Plant& plant, const media::Stream& stream) {
@@ -407,6 +415,8 @@ ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next, const st
       plan.receipt.add_altered_streams(stream_key(old.source.stream));
   }
 
+  const std::set<StreamKey> altered(plan.receipt.altered_streams().begin(), plan.receipt.altered_streams().end());
+
   Admission afterwards(next.plant);
   Admission meanwhile(next.plant);  // a switch counts the old stream and the new
   std::map<Uid, Streams> wanted;
@@ -432,11 +442,11 @@ ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next, const st
 
     proto::ApplyPart part;
     Streams streams = plan_routes(facts, mirror, next.plant, ends_a_fork, plan.losses, part);
-    const auto later = std::ranges::find(next.plant.devices, old.uid, &Plant::Device::uid);
-    const bool is_removed = later == next.plant.devices.end() || later->removed;
+    const Plant::Device* later = with_its_uid(next.plant, old);
+    const bool is_removed = !later || later->removed;
     part.set_receiver(old.uid);
     part.set_name(is_removed ? old.name : later->name);
-    const auto is_taken = [&](StreamKey stream) { return is_unheard || taken.contains(stream); };
+    const auto is_altered = [&](StreamKey stream) { return altered.contains(stream); };
     if (is_removed) {
       if ((!is_unheard && taken.empty()) || covers(switched_off, old.name)) continue;
       part.set_proof(proto::ApplyPart::SILENT);
@@ -447,7 +457,7 @@ ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next, const st
       for (const Use& added : uses_in_file(next.plant, *later)) note_added(added, part);
     } else if (later->placed != old.placed) {
       part.set_proof(proto::ApplyPart::ALL);
-    } else if (std::ranges::any_of(plan.receipt.altered_streams(), is_taken) ||
+    } else if ((is_unheard && !altered.empty()) || std::ranges::any_of(taken, is_altered) ||
                patches_backups(current, old, next.plant) ||
                !sounds_the_same(facts.show.settings_of(old.node), next.settings_of(later->node))) {
       part.set_proof(proto::ApplyPart::ALTERED);
