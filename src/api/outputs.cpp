@@ -110,7 +110,8 @@ void get_outputs(Service& service, const Call& call) {
     }
     if (std::ranges::count(names, pattern) > 0) return error_response(404, pattern + " has no such output");
     const std::string name = pattern.substr(0, control::kLongestName);
-    return error_response(404, fmt::format("the show has no receiver named \"{}\"; {}", name, show::suggestion(name, names)));
+    return error_response(
+        404, fmt::format("the show has no receiver named \"{}\"; {}", name, show::suggestion(name, names)));
   };
   const auto answer = [=, &service](const std::shared_ptr<const Devices>& devices) {
     const auto work = [list, devices](const show::Show& show) { return list(*devices, show); };
@@ -118,8 +119,9 @@ void get_outputs(Service& service, const Call& call) {
     // Other reads, such as the console's, do not wait for a long list.
     std::size_t outputs = 0;
     for (const control::ListedDevice& device : *devices) outputs += device.outputs.size();
-    is_pattern(pattern) && std::min<std::uint64_t>(outputs, limit) > kFewOutputs ? service.in_background(call, work, send)
-                                                                  : send(work(service.show));
+    is_pattern(pattern) && std::min<std::uint64_t>(outputs, limit) > kFewOutputs
+        ? service.in_background(call, work, send)
+        : send(work(service.show));
   };
   service.ask_about_show(
       call, [](control::ControllerApi& desk) { return std::make_shared<const Devices>(desk.devices()); }, answer,

@@ -99,7 +99,8 @@ bool Catalogue::follow_show() {
     const show::Node& device = show_.nodes[node];
     if (!is_listed_device(device)) continue;
     const std::string id = id_of(Kind::device, device.uid);
-    const Outputs outputs{node, device.name, device.outputs, device.first_display, device.displays, device.labels.texts};
+    const Outputs outputs{
+        node, device.name, device.outputs, device.first_display, device.displays, device.labels.texts};
     Json& resource = add_device(node, address_.url());
     if (const auto old = former.find(id); old != former.end() && old->second == outputs) {
       resource["receivers"] = before[static_cast<int>(Kind::device)][id]["receivers"];
@@ -191,12 +192,12 @@ Json& Catalogue::add_device(NodeId node, const std::string& url) {
   const show::Node& device = show_.nodes[node];
   const Json control = {{"type", "urn:x-nmos:control:sr-ctrl/v1.1"}, {"href", url + "/x-nmos/connection/v1.1/"}};
   return add(Kind::device, id_of(Kind::device, device.uid), device.name,
-      {{"tags", asset_tags(show_.name + "/" + device.name, kFunctions[static_cast<int>(device.kind)])},
-       {"type", "urn:x-nmos:device:generic"},
-       {"node_id", node_id()},
-       {"senders", Json::array()},
-       {"receivers", Json::array()},
-       {"controls", Json::array({control})}});
+             {{"tags", asset_tags(show_.name + "/" + device.name, kFunctions[static_cast<int>(device.kind)])},
+              {"type", "urn:x-nmos:device:generic"},
+              {"node_id", node_id()},
+              {"senders", Json::array()},
+              {"receivers", Json::array()},
+              {"controls", Json::array({control})}});
 }
 
 void Catalogue::add_receivers(NodeId node) {
@@ -290,8 +291,9 @@ void Catalogue::follow_addresses(const std::vector<control::ListedDevice>& devic
     Terminal& sender = terminals_.at(id);
     if (show_.streams[sender.index].media.flows.red.source != wire::Ipv4{}) continue;
     const auto device = std::ranges::lower_bound(devices, sender.node, {}, &control::ListedDevice::node);
-    const std::uint16_t port =
-        device != devices.end() && device->node == sender.node && device->addresses ? media::pairing_port(*device->addresses) : 0;
+    const std::uint16_t port = device != devices.end() && device->node == sender.node && device->addresses
+                                   ? media::pairing_port(*device->addresses)
+                                   : 0;
     if (std::exchange(sender.pairing_port, port) != port) publish(Kind::sender, resource);
   }
 }
