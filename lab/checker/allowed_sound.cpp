@@ -12,6 +12,24 @@ namespace corvane::checker {
 using control::TableCause;
 using control::TableChange;
 
+namespace {
+
+/// The outputs whose backups the request removes, as far as its own edits tell.
+Spans without_backups(const Tenure& tenure, const Request& request) {
+  Spans outputs;
+  if (request.head.deed != evidence::Deed::patch || !request.edits.contains(tenure.device)) return outputs;
+  for (const evidence::Edited& edit : request.edits.at(tenure.device)) {
+    if (edit.verb != control::Verb::remove_backup) continue;
+    outputs += Span{edit.output, edit.output + std::max<std::int64_t>(edit.channels, 1)};
+    for (const Feed& feed : tenure.owed->routes.feeds) {
+      if (edit.channels == 0 && feed.feeds(edit.output)) outputs += feed.outputs();
+    }
+  }
+  return outputs;
+}
+
+}  // namespace
+
 TrueTime AllowedSound::before_switch(NodeId cables) const {
   return last_clear(context_.history.node(cables).frozen, now_, context_.longest_latency() + kSwitchOver);
 }
@@ -91,6 +109,34 @@ void AllowedSound::cut_replaced(Tenure& tenure, const TableState& next, TrueTime
       feed.backup.reset();
       if (feed.first < feed.end) tenure.replaced.push_back({from, {{feed}, {}}, each.steps});
     }
+  }
+}
+
+void AllowedSound::remove_backups(Tenure& tenure, const Request& request, const TableChange& said) const {
+  const Spans outputs = without_backups(tenure, request);
+  if (outputs.empty()) return;
+  for (const Replaced& each : std::vector(tenure.replaced)) {
+    for (Feed feed : each.routes.within(outputs).feeds) {
+      if (!std::exchange(feed.backup, std::nullopt)) continue;
+      tenure.replaced.push_back({earliest(tenure.cables, &request, said), {{feed}, {}}, each.steps});
+    }
+  }
+}
+
+void AllowedSound::end_removed_backups(Tenure& tenure, const Request& request) const {
+  // A route may have grown since, and the request may go on to patch those outputs.
+  const auto edits = request.edits.find(tenure.device);
+  if (edits == request.edits.end() || edits->second.size() != 1 || !request.is_acknowledged()) return;
+  const evidence::Edited& edit = edits->second.front();
+  if (edit.verb != control::Verb::remove_backup) return;
+  const Spans outputs(Span{edit.output, edit.output + std::max<std::int64_t>(edit.channels, 1)});
+  for (Replaced& each : tenure.replaced) {
+    if (each.since >= request.accepted) continue;
+    AllowedRoutes rest = each.routes.within(Spans(kEveryOutput) - outputs);
+    AllowedRoutes named = each.routes.within(outputs);
+    named.keep_only([](const Feed& it) { return !it.backup; });
+    tenure.allowances.push_back({between(each.since, now_), std::exchange(each.routes, rest += named)});
+    each.since = now_;
   }
 }
 

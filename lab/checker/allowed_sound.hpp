@@ -27,6 +27,10 @@ class AllowedSound {
   /// With `source`, the routes of other sources stay allowed.
   void end_replaced(Tenure& tenure, const Spans& outputs, const std::function<bool(const Spans&)>& is_meant,
                     const Feed* source = nullptr) const;
+  /// The box has made `request`. A route that plays on until its successor comes loses the backup that this removes.
+  void remove_backups(Tenure& tenure, const Request& request, const control::TableChange& said) const;
+  /// Once `request` is acknowledged, the routes that it found may no longer play with that backup.
+  void end_removed_backups(Tenure& tenure, const Request& request) const;
   /// An old disk may have the settings of a version, and a table from before it. That lasts until it has caught up.
   void note_ids_of_an_old_table(const Tenure& tenure) const;
   void note_settings(Tenure& tenure);

@@ -201,6 +201,14 @@ void allow_late_rises(const CheckContext& context, const Rack& rack, std::int64_
         allowed[quiet] += louder & between(end_of(time), latest_rise(context, rack, output, end_of(time)));
     }
   }
+  for (const auto& [quiet, times] : wrong) {
+    for (const Wait& wait : times.empty() ? std::vector<Wait>{} : waits_of(context, rack, output)) {
+      for (const auto& [value, its_times] : asked) {
+        if (wait.is_resumed && is_quieter(setting, quiet, value))
+          allowed[quiet] += its_times & between(wait.tail.stopped, wait.tail.known_over);
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -345,7 +353,11 @@ void LevelJudge::judge_output(const Rack& rack, std::int64_t output, const Spans
 /// A source that an output has lost sounds no louder than it was meant to while it fed that output.
 void LevelJudge::judge_tails(const Rack& rack, std::int64_t output, Setting setting, const Values& allowed) {
   const Values heard = values_of(rack.node, output, setting, Ramps::counted);
-  for (const Tail& tail : tails_of(context_, rack, output)) {
+  std::vector<Tail> tails = tails_of(context_, rack, output);
+  for (const Wait& wait : heard.size() > 1 ? waits_of(context_, rack, output) : std::vector<Wait>{}) {
+    if (!wait.is_resumed) tails.push_back(wait.tail);
+  }
+  for (const Tail& tail : tails) {
     for (const auto& each : heard) {
       const auto was_as_loud = [&](const auto& it) {
         return !is_quieter(setting, it.first, each.first) && contains(it.second, (tail.stopped - 1ns).ns);

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 
 #include "checker/expected_routes.hpp"
 
@@ -27,6 +28,7 @@ struct Rack {
 
   NodeId node = 0;
   ExpectedRoutes expected;
+  std::map<TrueTime, std::shared_ptr<const AllowedRoutes>> tables{};  ///< the routes of each that the box has held
   std::deque<Spell> spells;     ///< in the order started
   Spans without_time{};         ///< as in the context, which forgets it before acknowledgements are judged
   Spans before_table{};         ///< the start of each life, until it first sounds or follows a table that is not blank

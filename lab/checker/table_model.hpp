@@ -25,7 +25,7 @@ class TableModel {
     std::int64_t channel = 0;
     std::int32_t delay_samples = kOwnDelay;
     std::int64_t width = kEveryOutput.upper();  ///< of the stream
-    bool is_cut = false;                   ///< an apply has since narrowed the stream, so the edit plays what is left
+    bool is_cut = false;                   ///< an apply has since narrowed the stream, so the edit sets fewer outputs
     std::optional<Feed::Backup> backup{};  ///< of an addition
     std::optional<control::Setting> setting{};  ///< if it has one, it only gives that `value`
     std::int32_t value = 0;
@@ -144,6 +144,9 @@ class TableModel {
     std::int32_t last_restore = 0;  ///< the tag of the last that began, unless the output has been muted since
 
     void set(control::Setting setting, std::int32_t value);
+    void take_delay(const Output& other);
+    /// For an output whose new source has been cut. The source that stays gets none of a rise that came with that.
+    void go_back_to(Output earlier);
     bool is_locked() const { return settings[control::Setting::lock] != 0; }
     void cut() {
       stream.reset();

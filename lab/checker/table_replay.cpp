@@ -224,7 +224,9 @@ class Replay {
       if (is_new_node) device.promised &= tenure->held->steps;
       sound_.owe(*tenure, is_same ? tenure->held : stepped(*tenure, tenure->owed, request, said),
                  sound_.earliest(cables, request, said));
+      if (request && said.done && !said.cue) sound_.remove_backups(*tenure, *request, said);
     }
+    if (said.cause != TableCause::other) racks_.at(cables).tables[now_] = {tenure->held, &tenure->held->routes};
     if (said.cause == TableCause::restored || said.cause == TableCause::took || said.cause == TableCause::took_show)
       device.latest = tenure;
     if (said.table != 0) name_table(*tenure, said);
@@ -396,6 +398,7 @@ class Replay {
            fmt::format("request {} was acknowledged, but output {} still had an earlier route or delay",
                        request.reply.order, first(left) + 1)});
     }
+    sound_.end_removed_backups(tenure, request);
     const std::uint64_t key = request.is_apply() ? request.version : request.head.request;
     TableCause last = TableCause::other;
     for (const TableCause cause : {TableCause::took_show, TableCause::took, TableCause::fired}) {

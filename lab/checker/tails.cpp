@@ -62,7 +62,54 @@ Duration unbegun_delay(const CheckContext& context, const Rack& rack, std::int64
   return Duration{1s} * longest / media::kSampleRate;
 }
 
+Duration length_of_tail(const Rack::Spell& spell) {
+  return spell.latency + Duration{1s} * spell.feed.delay_samples / media::kSampleRate;
+}
+
+/// By when its receiver must know that a route which it stopped at `stopped` has played out.
+TrueTime known_over_by(const CheckContext& context, const Rack& rack, const Rack::Spell& spell, TrueTime stopped) {
+  // A route whose last packets do not come is given up only at their deadline.
+  const TrueTime given_up = after_a_switch(context, rack, stopped + spell.latency);
+  return first_clear(context.history.node(rack.node).frozen, given_up + length_of_tail(spell), 1ms);
+}
+
+/// Whether `table` feeds the output, and lacks a source that `feed` gives it.
+bool replaces(const AllowedRoutes& table, const Feed& feed, std::int64_t output) {
+  const auto next = std::ranges::find_if(table.feeds, [&](const Feed& it) { return it.feeds(output); });
+  return next != table.feeds.end() &&
+         (next->stream != feed.stream || next->shift != feed.shift || (feed.backup && next->backup != feed.backup));
+}
+
 }  // namespace
+
+std::vector<Wait> waits_of(const CheckContext& context, const Rack& rack, std::int64_t output) {
+  std::vector<Wait> waits;
+  std::optional<Wait> open;
+  std::optional<std::size_t> life;
+  for (const Rack::Spell& spell : rack.spells) {
+    if (!spell.feed.feeds(output)) continue;
+    const Feed feed = context.versions.original_of(spell.feed);
+    const TrueTime stopped = std::min(spell.stopped, end_of(context.history.node(rack.node).lives[spell.life]));
+    const auto close = [&](TrueTime at) {
+      Tail& tail = waits.emplace_back(*open).tail;
+      if (spell.until > spell.from) tail.sounding += between(std::max(tail.stopped, spell.started), at);
+      tail.sounding -= rack.expected.behind() + rack.before_table;
+      tail.known_over = at == TrueTime::never() ? at : known_over_by(context, rack, spell, at);
+    };
+    auto table = rack.tables.upper_bound(spell.started);
+    const bool begins_replaced = table != rack.tables.begin() && replaces(*std::prev(table)->second, feed, output);
+    // The route of a cue may begin just before its table has it.
+    if (std::exchange(life, spell.life) != spell.life && begins_replaced) open = Wait{{spell.started}, true};
+    if (!begins_replaced) open.reset();
+    for (; table != rack.tables.end() && table->first < stopped; ++table) {
+      if (replaces(*table->second, feed, output) == open.has_value()) continue;
+      if (open) close(table->first);
+      open = open ? std::nullopt : std::optional(Wait{{table->first + 1ns}});
+    }
+    if (open) close(stopped);
+  }
+  return waits;
+}
 
 std::vector<Tail> tails_of(const CheckContext& context, const Rack& rack, std::int64_t output) {
   const auto feeds = [&](const Rack::Spell& it) { return it.feed.feeds(output); };
@@ -70,17 +117,14 @@ std::vector<Tail> tails_of(const CheckContext& context, const Rack& rack, std::i
   TrueTime known_over;
   for (auto spell = rack.spells.begin(); spell != rack.spells.end(); ++spell) {
     if (!feeds(*spell) || spell->stopped == TrueTime::never()) continue;
-    const Duration length = spell->latency + Duration{1s} * spell->feed.delay_samples / media::kSampleRate;
-    // A route whose last packets do not come is given up only at their deadline.
-    const TrueTime given_up = after_a_switch(context, rack, spell->stopped + spell->latency);
-    known_over = std::max(known_over, first_clear(context.history.node(rack.node).frozen, given_up + length, 1ms));
+    known_over = std::max(known_over, known_over_by(context, rack, *spell, spell->stopped));
     const auto next = std::find_if(spell + 1, rack.spells.end(), feeds);
     const bool goes_on = next != rack.spells.end() && next->life == spell->life &&
                          next->started < spell->stopped + 1ms && !is_reverted(*spell, *next) &&
                          std::ranges::includes(sources_of(context, next->feed), sources_of(context, spell->feed));
     if (goes_on) continue;
     Spans sounding;
-    if (spell->until > spell->from) sounding += between(spell->stopped, spell->stopped + length);
+    if (spell->until > spell->from) sounding += between(spell->stopped, spell->stopped + length_of_tail(*spell));
     // A level that was set in the very turn of the patch was set before it.
     tails.push_back({spell->stopped + 1ns, sounding & context.history.node(rack.node).lives[spell->life], known_over});
   }
@@ -102,6 +146,9 @@ TrueTime latest_rise(const CheckContext& context, const Rack& rack, std::int64_t
     latest += unbegun_delay(context, rack, output, raised);
   for (const Tail& tail : tails_of(context, rack, output)) {
     if (tail.stopped <= switched + latency) latest = std::max(latest, tail.known_over);
+  }
+  for (const Wait& wait : waits_of(context, rack, output)) {
+    if (wait.tail.stopped <= switched) latest = std::max(latest, wait.tail.known_over);
   }
   return latest;
 }

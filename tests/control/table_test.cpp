@@ -126,7 +126,7 @@ TEST_F(OneTable, ARemovedStreamIsCutOutOfRoutesCuesAndShares) {
   EXPECT_EQ(table.share("one")->routes_size(), 1);
   EXPECT_EQ(table.sources().size(), 1);
   fire_cues(table, {1000});
-  EXPECT_THAT(feeds(), IsEmpty());
+  EXPECT_THAT(feeds(), ElementsAre(Feed{{0, 2}, 0}));
   EXPECT_EQ(run(cue).result(), Receipt::SUPERSEDED);
 }
 
@@ -206,7 +206,7 @@ TEST_F(OneTable, ACueThatAddsARouteAndSwapsItOutlivesTheFirstStream) {
   plant.streams[1].removed = true;
   take_show();
   fire_cues(table, {1000});
-  EXPECT_THAT(feeds(), ElementsAre(Feed{{2, 2}, 2, 0, 7}));
+  EXPECT_THAT(feeds(), ElementsAre(Feed{{0, 2}, 0}, Feed{{2, 2}, 2, 0, 7}));
 }
 
 TEST_F(OneTable, ACueThatIsTooFarAheadTakesTheNearerOnesWithItButNotThoseForAGivenTime) {
@@ -310,7 +310,7 @@ TEST_F(OneTable, OnlyChangedRowsAreReportedEvenAfterARestart) {
   EXPECT_EQ(attach(second), 0);
 }
 
-TEST_F(OneTable, ARevertOutlastsARecallOnlyIfItWasOfTheWholeRoute) {
+TEST_F(OneTable, ARevertOutlastsARecallEvenIfItWasOfPartOfARoute) {
   run(edit(proto::Edit::BACKUP, {0, 2}, 1));
   run(save("act"));
   const Feeds on_first = feeds();
@@ -318,11 +318,12 @@ TEST_F(OneTable, ARevertOutlastsARecallOnlyIfItWasOfTheWholeRoute) {
   const Feeds on_backup = feeds();
   for (const Span reverted : {Span{0, 1}, Span{0, 2}}) {
     run(edit(proto::Edit::REVERT, reverted, 0));
-    EXPECT_NE(feeds(), on_backup);
+    const Feeds as_reverted = feeds();
+    EXPECT_NE(as_reverted, on_backup);
     proto::Op recall = request();
     recall.set_recall("act");
     run(recall);
-    EXPECT_EQ(feeds(), reverted.count == 2 ? on_first : on_backup);
+    EXPECT_EQ(feeds(), reverted.count == 2 ? on_first : as_reverted);
   }
 }
 

@@ -24,5 +24,14 @@ TEST(TwoTimes, ALockedDeviceAtOnceDisplacesASurvivorThatIsAhead) {
   EXPECT_EQ(teller.show_time({}), kNoon);
 }
 
+TEST(TwoTimes, TheEstimateGoesBackAtOnceWithTheDeviceThatGaveIt) {
+  ShowTimeEstimator teller;
+  const Status before = status_of(1, kNoon + 3s, timing::LockState::locked);
+  teller.hear(before, {});
+  teller.hear_answer(before, {});
+  teller.hear(status_of(1, kNoon, timing::LockState::locked), LocalTime{} + 10ms);
+  EXPECT_EQ(teller.time_despite_slow_reports(LocalTime{} + 10ms), kNoon);
+}
+
 }  // namespace
 }  // namespace corvane::control

@@ -99,6 +99,32 @@ TEST_F(AFailover, ThatIsRevertedUnderAMuteHasPlayedOutBeforeTheUnmute) {
   EXPECT_TRUE(!unmute.level.muted && unmute.when > TrueTime{} + 9s);
 }
 
+TEST_F(ShowEdits, AnUnmuteUnderASwapWaitsUntilTheNewSenderIsOn) {
+  start_with("plain.toml", kGuest);
+  for (const std::string restart : {"", R"({ at = "6.5s", for = "0.5s", do = "power-off", node = "amp" },)"}) {
+    const Rehearsal run = play(restart + R"({ at = "4s", for = "5.5s", do = "power-off", node = "guest" },
+      { at = "4s", do = "set-outputs", node = "amp", muted = true },
+      { at = "5s", do = "swap-route", node = "amp", output = 1, stream = "dj" },
+      { at = "6s", do = "set-outputs", node = "amp", output = 1, channels = 2, muted = false })");
+    EXPECT_TRUE(run.holds({Promise::play, Promise::ack})) << restart;
+    EXPECT_EQ(ends_playing(run, "amp"), Names{"dj"});
+    const auto levels = run.facts<evidence::LevelSet>("amp");
+    EXPECT_FALSE(levels.back().level.muted);
+    for (const auto& set : levels) EXPECT_TRUE(set.level.muted || set.when < TrueTime{} + 4s || set.when > TrueTime{} + 9500ms);
+  }
+}
+
+TEST_F(AFailover, EndsWithTheRemovalOfItsBackupThoughASwapIsWaiting) {
+  start_with("plain.toml", with_a_backup({}));
+  const Rehearsal run = play(R"({ at = "4s", for = "7s", do = "power-off", node = "desk" },
+    { at = "6s", do = "swap-route", node = "amp", output = 1, stream = "talkback" },
+    { at = "7s", do = "remove-backup", node = "amp" })");
+  EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
+  const media::SampleTime removed = media::sample_at(run.show().start + 7500ms);
+  for (const auto& played : run.facts<evidence::Played>("amp"))
+    EXPECT_TRUE(run.show().streams[played.stream].name != "dj" || played.stamp + played.samples < removed);
+}
+
 TEST_F(AFailover, IsNotMadeForAStallThatTheReceiversOwnLatencyCovers) {
   start_with("recorder.toml",
              with_a_backup(

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/table/edit.hpp"
+#include "control/table/outgoing.hpp"
 #include "control/table/settings.hpp"
 #include "control/table/step.hpp"
 
@@ -168,15 +169,15 @@ void list_playing(const Plant& plant, const Mirror& mirror, const RouteLister& l
   }
 }
 
-/// `reported` may be empty if it is the same.
-std::vector<ListedOutput> list_settings(const Outputs& outputs, const Outputs& reported) {
+/// `heard` has the settings that the receiver last reported as sounding. It may be empty if they are the same.
+std::vector<ListedOutput> list_settings(const Outputs& outputs, const Outputs& heard) {
   std::vector<ListedOutput> listed;
   listed.reserve(outputs.size());
   for (const OutputState& output : outputs) {
     const OutputSettings settings = settings_of(output);
-    const bool is_pending = listed.size() < reported.size() && settings_of(reported[listed.size()]) != settings;
+    const bool is_pending = listed.size() < heard.size() && settings_of(heard[listed.size()]) != settings;
     const bool is_mute_pending =
-        is_pending && settings[Setting::mute] > settings_of(reported[listed.size()])[Setting::mute];
+        is_pending && settings[Setting::mute] > settings_of(heard[listed.size()])[Setting::mute];
     listed.push_back(
         {settings, static_cast<std::int32_t>(output.delay()), is_pending, output.patched_by(), is_mute_pending});
   }
@@ -217,7 +218,9 @@ ListedDevice list_device(const Receivers& receivers, const Mirror& mirror, Local
   ListedDevice listed{mirror.device().node, mirror.device().name, mirror.is_live() && !mirror.may_have_changed_leader(),
                       mirror.table().head().version()};
   const Outputs outputs = table.outputs();
-  listed.outputs = list_settings(outputs, &table == &mirror.table() ? Outputs{} : mirror.table().outputs());
+  const Table& reported = mirror.table();
+  const bool is_heard = &table == &reported && !reported.has_rows(Table::Kind::kOutgoing);
+  listed.outputs = list_settings(outputs, is_heard ? Outputs{} : sounding(reported.outputs(), reported.outgoing()));
   for (const media::Route& route : table.routes(outputs))
     listed.routes.push_back(
         lister.list(feed_of(route), *table.source(stream_key(route.stream)), backup_of(table, route)));

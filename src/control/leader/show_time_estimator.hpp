@@ -16,7 +16,10 @@ class ShowTimeEstimator {
     if (!status.time) return;
     const bool locked = status.health.clock.state == timing::LockState::locked;
     const bool trusted = locked || !is_locked_ || status.device == device_;
-    if (!heard_ || (locked && !is_locked_) || (trusted && *status.time > *show_time(arrived)) ||
+    // One device's reports come in order, so its time has gone back. What was known of the old time is then void.
+    const bool has_gone_back = heard_ && status.device == device_ && *status.time < heard_->second;
+    if (has_gone_back) bound_.reset();
+    if (!heard_ || has_gone_back || (locked && !is_locked_) || (trusted && *status.time > *show_time(arrived)) ||
         arrived - heard_->first > (locked ? 1500ms : 3000ms)) {
       heard_ = {arrived, *status.time};
       is_locked_ = locked;

@@ -1,6 +1,7 @@
 #include "control/table/backup_edit.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "control/table/backup_fit.hpp"
 
@@ -78,27 +79,32 @@ std::string failover_key(const media::Route& route) {
 
 BackupSelection::BackupSelection(const Outputs& before) {
   for (std::size_t index = 0; index < before.size(); ++index) {
-    if (before[index].on_backup()) on_backup_[index] = before[index];
+    if (before[index].backup() != 0) with_backups_.emplace_back(index, before[index]);
   }
 }
 
 void BackupSelection::revert(Span span) {
-  on_backup_.erase(on_backup_.lower_bound(span.first), on_backup_.lower_bound(span.end()));
+  for (auto& [index, before] : with_backups_) {
+    if (index >= span.first && std::cmp_less(index, span.end())) before.set_on_backup(false);
+  }
 }
 
 void BackupSelection::restore(Outputs& after, const std::vector<bool>& sourced) const {
-  for (const auto& [index, before] : on_backup_) {
-    if (same_source(before, after[index]) && same_backup(before, after[index])) after[index].set_on_backup(true);
+  if (std::ranges::none_of(with_backups_, [](const auto& it) { return it.second.on_backup(); })) return;
+  std::vector<bool> has_selected(after.size());
+  for (const auto& [index, before] : with_backups_) {
+    has_selected[index] = same_source(before, after[index]) && same_backup(before, after[index]);
+    if (has_selected[index] && before.on_backup()) after[index].set_on_backup(true);
   }
-  if (on_backup_.empty()) return;
   Outputs patched(after.size());
   for (std::size_t index = 0; index < after.size(); ++index) {
     if (sourced[index]) (patched[index] = after[index]).set_on_backup(false);
   }
   for (const Span span : route_spans(patched)) {
-    const auto route = std::span(after).subspan(span.first, span.count);
-    if (std::ranges::none_of(route, &OutputState::on_backup)) continue;
-    for (OutputState& output : route) output.set_on_backup(true);
+    if (std::ranges::none_of(std::span(after).subspan(span.first, span.count), &OutputState::on_backup)) continue;
+    for (int index = span.first; index < span.end(); ++index) {
+      if (!has_selected[index]) after[index].set_on_backup(true);
+    }
   }
 }
 

@@ -20,17 +20,17 @@ void set_backup(OutputState& output, StreamKey stream = 0, std::uint32_t channel
 Result<> run_backup_edit(const proto::Edit& edit, Span span, const Table& table, Outputs& outputs,
                          std::vector<bool>& set);
 
-/// Outputs stay on their backup through any edits but a revert, such as a recall, that leave them the same two sources.
+/// An output keeps the source that it has selected through any edits, such as a recall, that leave it the same two.
 class BackupSelection {
  public:
   explicit BackupSelection(const Outputs& before);
   void revert(Span span);
 
-  /// The outputs that have just been `sourced` as one route all play the backup, if any of them stays on it.
+  /// An output that has just been `sourced` with another pair plays the backup if any output of its route stays there.
   void restore(Outputs& after, const std::vector<bool>& sourced) const;
 
  private:
-  std::map<std::size_t, OutputState> on_backup_;
+  std::vector<std::pair<std::size_t, OutputState>> with_backups_;
 };
 
 /// A version of the show is narrowing the stream of a cue's BACKUP edit, which is still to mean the same channels.

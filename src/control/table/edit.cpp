@@ -101,6 +101,20 @@ void run(const proto::Edit& edit, Span span, bool is_recall, Outputs& outputs) {
     outputs[span.end()].set_continues(joins_above);
 }
 
+/// Gives the outputs whose new sources were cut what they had `before`. A rise of level was meant for the new source.
+void undo_cut_patches(const Outputs& before, Outputs& outputs, EditResult& result) {
+  for (std::size_t index = 0; index < before.size(); ++index) {
+    OutputState& output = outputs[index];
+    if (output.stream() != kCut) continue;
+    const OutputState cut = std::exchange(output, before[index]);
+    output.settings() = output.stream() == 0 ? cut.settings() : no_louder(cut.settings(), output.settings());
+    output.set_unmuted_by(cut.unmuted_by());
+    result.set[index] = result.sourced[index] = false;
+    if (index + 1 < outputs.size() && !result.sourced[index + 1])
+      outputs[index + 1].set_continues(before[index + 1].continues());
+  }
+}
+
 std::string describe_locked(const std::vector<Span>& spans) {
   constexpr std::size_t kMostTold = 8;
   std::string text;
@@ -122,6 +136,7 @@ EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs) {
   for (std::size_t index = 0; is_recall && !edits[0].overrides_lock() && index < outputs.size(); ++index) {
     if (is_locked(outputs[index])) spared[index] = outputs[index];
   }
+  Outputs before_cuts = std::ranges::any_of(edits, &proto::Edit::has_cut_to) ? outputs : Outputs{};
   for (const proto::Edit& edit : edits) {
     const Result<Span> span = check(edit, table, outputs).and_then([&](Span its) {
       const Result<> allowed = is_recall ? Result<>() : check_settings(edit, its, table, outputs);
@@ -136,6 +151,7 @@ EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs) {
       const Result<> done = run_backup_edit(edit, *span, table, outputs, result.set);
       if (!done && result.trouble.empty()) result.trouble = done.error().message;
       if (edit.verb() == proto::Edit::REVERT) selection.revert(*span);
+      result.backup_edits.emplace_back(edit.verb(), *span);
       continue;
     }
     if (edit.verb() == proto::Edit::SET) {
@@ -146,12 +162,15 @@ EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs) {
       continue;
     }
     run(edit, *span, is_recall, outputs);
+    // A silent output keeps a delay for its next route.
+    for (int index = span->first; index < span->end() && !before_cuts.empty(); ++index) {
+      if (edit.verb() == proto::Edit::DELAY && before_cuts[index].stream() == 0)
+        run(edit, span_of(index, index + 1), is_recall, before_cuts);
+    }
     std::fill_n(result.set.begin() + span->first, span->count, true);
     if (edit.verb() != proto::Edit::DELAY) std::fill_n(result.sourced.begin() + span->first, span->count, true);
   }
-  for (OutputState& output : outputs) {
-    if (output.stream() == kCut) silence(output);
-  }
+  undo_cut_patches(before_cuts, outputs, result);
   selection.restore(outputs, result.sourced);
   std::vector<bool> left_out(outputs.size());
   for (auto& [index, output] : spared) {

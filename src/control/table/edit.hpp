@@ -18,10 +18,12 @@ struct EditResult {
   bool met_a_lock = false;    ///< that is why
   std::vector<SettingBits> adjusted{};  ///< for each output, the settings that an edit set
   std::string left_out{};               ///< for people: the locked outputs that a recall would have changed
+  std::vector<std::pair<proto::Edit::Verb, Span>> backup_edits{};  ///< each with all the outputs that it named
 };
 
 /// Runs them in order, leaving out those that cannot be carried out. `table` only describes the streams and the device.
-/// Those of a recall, which begin with a CLEAR, leave the locked outputs as they are.
+/// Those of a recall, which begin with a CLEAR, leave the locked outputs as they are. An output whose new source a
+/// version of the show has cut keeps what it had.
 EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs);
 
 /// In their sources, or in the delay of those.

@@ -4,6 +4,7 @@
 
 #include "base/pattern.hpp"
 #include "control/table/edit.hpp"
+#include "control/table/outgoing.hpp"
 #include "control/table/settings.hpp"
 
 namespace corvane::control {
@@ -207,8 +208,12 @@ void OutputDriver::drop_ceilings(const Table& table, const Switcher& switcher, L
     return !cue || cue->fired() > 0;
   };
   for (auto& [index, ceiling] : ceilings_) {
-    if (ceiling.awaited_switch != 0 && switcher.held().serial >= ceiling.awaited_switch)
-      ceiling = {ceiling.most, switcher.tails().played_out(index)};
+    const Switcher::Switch& held = switcher.held();
+    if (ceiling.awaited_switch == 0 || held.serial < ceiling.awaited_switch) continue;
+    // A switch whose new stream has not come leaves the old source playing.
+    const bool plays_on = index < std::min<std::size_t>(held.deferred.size(), table.show().outputs()) && held.deferred[index] &&
+                          switcher.tails().is_losing_a_source(index, table.outputs()[index]);
+    ceiling = {ceiling.most, switcher.tails().played_out(index), plays_on ? held.serial + 1 : 0};
   }
   const auto is_over = [&](const auto& it) { return it.second.awaited_switch == 0 && now >= it.second.ends; };
   is_stale_ |= std::erase_if(early_falls_, is_unarmed) + std::erase_if(ceilings_, is_over) > 0;
@@ -322,8 +327,9 @@ LocalTime OutputDriver::run(const Table& table, const Switcher& switcher, LocalT
     set_outputs(table, switcher, now);
     list_held_mutes();
   }
-  for (const auto& [index, ceiling] : ceilings_)
-    next = std::min(next, ceiling.awaited_switch != 0 ? now + 1ms : ceiling.ends);
+  // The switcher asks for the turns that end its wait for a stream.
+  const LocalTime poll = switcher.held().serial < next_switch(switcher) ? now + 1ms : LocalTime::never();
+  for (const auto& [index, ceiling] : ceilings_) next = std::min(next, ceiling.awaited_switch != 0 ? poll : ceiling.ends);
   next = std::min(next, run_tones(now));
   for (; !ramps_end_.empty() && *ramps_end_.begin() <= now; has_news_ = true) ramps_end_.erase(ramps_end_.begin());
   return ramps_end_.empty() ? next : std::min(next, *ramps_end_.begin());
@@ -334,9 +340,7 @@ void OutputDriver::before_change(const Table& table, const proto::Op& op) {
   const Outputs wanted = table.outputs();
   for (std::size_t index = op.show().outputs(); index < std::min(settings_.size(), wanted.size()); ++index) {
     // It is losing its source, so its level does not rise.
-    OutputSettings last = settings_of(wanted[index]);
-    last[Setting::mute] = std::max(last[Setting::mute], settings_[index][Setting::mute]);
-    last[Setting::gain] = std::min(last[Setting::gain], settings_[index][Setting::gain]);
+    const OutputSettings last = no_louder(settings_of(wanted[index]), settings_[index]);
     if (std::exchange(settings_[index], last) != last)
       playout_.set_output(static_cast<media::OutputId>(index), last, true);
   }
@@ -344,6 +348,7 @@ void OutputDriver::before_change(const Table& table, const proto::Op& op) {
 
 void OutputDriver::set_outputs(const Table& table, const Switcher& switcher, LocalTime now) {
   const Outputs wanted = table.outputs();
+  const Outputs outgoing = table.outgoing();
   const std::size_t known = std::min(settings_.size(), wanted.size());
   // An output that is removed may be added again before it has played out.
   for (std::size_t index = known; index < settings_.size(); ++index)
@@ -360,7 +365,8 @@ void OutputDriver::set_outputs(const Table& table, const Switcher& switcher, Loc
     if (is_muted_early) settings[Setting::mute] = 1;
 
     const media::OutputLevel asked = settings.level();
-    add_ceiling(index, wanted[index], asked, switcher, now);
+    settings = no_louder(settings, sounding_settings(wanted[index], outgoing[index]));
+    add_ceiling(index, wanted[index], settings.level(), switcher, now);
     settings = held_down(index, settings);
     const auto note_wait = [this](bool& waited, bool waits) { has_news_ |= std::exchange(waited, waits) && !waits; };
     note_wait(outputs_[index].awaits_unmute, settings.level().muted != asked.muted);

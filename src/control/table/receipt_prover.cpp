@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/table/edit.hpp"
+#include "control/table/outgoing.hpp"
 #include "control/table/settings.hpp"
 #include "control/table/step.hpp"
 
@@ -163,6 +164,9 @@ std::string waits_for(const Table& table, const Receipt& receipt, const Status& 
       const bool unmutes = has_set(receipt, Setting::mute, range) && setting_of(outputs[index], Setting::mute) == 0;
       if (unmutes && std::ranges::count(status.held_mutes, index) > 0)
         return fmt::format("output {} has a later mute, which is not saved: mute or unmute it again", index + 1);
+      const Source* coming = table.source(selected(outputs[index]));
+      if (coming && sounding_settings(outputs[index], outgoing[index]) != settings_of(outputs[index]))
+        return fmt::format("the level rises once {} has arrived in place of the old source", coming->name);
       if (unmutes || has_set(receipt, Setting::gain, range))
         reason.second =
             fmt::format("waiting for an old source to play out, or to hear from it on {}", name(silent_leg));

@@ -1,6 +1,7 @@
 // Outputs' settings as a table holds them, and the edits that set them.
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "control/table/table.hpp"
@@ -11,6 +12,13 @@ inline std::int32_t setting_of(const OutputState& output, Setting setting) { ret
 inline OutputSettings settings_of(const OutputState& output) { return output.settings(); }
 void put_setting(OutputState& output, Setting setting, std::int32_t value);
 inline bool is_locked(const OutputState& output) { return setting_of(output, Setting::lock) != 0; }
+
+/// `settings`, but muted if `most` is, and with no more gain.
+inline OutputSettings no_louder(OutputSettings settings, const OutputSettings& most) {
+  settings[Setting::mute] = std::max(settings[Setting::mute], most[Setting::mute]);
+  settings[Setting::gain] = std::min(settings[Setting::gain], most[Setting::gain]);
+  return settings;
+}
 
 /// The errors are for people.
 Result<> check_setting(Setting setting, std::int32_t value);

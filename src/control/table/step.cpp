@@ -9,6 +9,7 @@
 #include "control/table/backup_edit.hpp"
 #include "control/table/converted.hpp"
 #include "control/table/edit.hpp"
+#include "control/table/outgoing.hpp"
 #include "control/table/settings.hpp"
 #include "control/table/take_show.hpp"
 
@@ -22,14 +23,20 @@ constexpr std::ptrdiff_t kMostCues = 256;
 
 bool is_imminent(const proto::Cue& cue) { return cue.fired() == 0 && !cue.scheduled(); }
 
-/// The rank of a change that belongs at that sample: above all that have fired, but for scheduled cues of later ones.
+bool is_revocable(const Table& table, const proto::Cue& cue) {
+  const Receipt* receipt = table.receipt(cue.request());
+  return receipt && receipt->revocable();
+}
+
+/// The rank of a change that belongs at that sample: above all that have fired, but for the scheduled cues of later
+/// samples. Nothing goes beneath a cue that has been closed, since that may have been acknowledged.
 std::uint64_t rank_at(const Table& table, std::optional<std::int64_t> sample) {
   std::uint64_t rank = 1;
   bool is_later = false;
   for (const proto::Cue* cue : table.cues()) {
     // A failover is not in the log of requests, so it goes with the cue before it.
     const bool is_failover = !cue->edits().empty() && cue->edits(0).verb() == proto::Edit::FAIL_OVER;
-    if (!is_failover) is_later = sample && cue->scheduled() && cue->at() > *sample;
+    if (!is_failover) is_later = sample && cue->scheduled() && cue->at() > *sample && is_revocable(table, *cue);
     if (cue->fired() > 0 && !is_later) rank = cue->fired() + 1;
   }
   return rank;
@@ -50,33 +57,6 @@ Outputs outputs_for(const Table& table, const proto::Op& op) {
   return outputs;
 }
 
-/// What is heard: in place of a route that waits for its stream, the outgoing ones.
-Outputs sounding(Outputs outputs, const Outputs& outgoing) {
-  for (const Span span : route_spans(outputs)) {
-    const auto old = std::span(outgoing).subspan(span.first, span.count);
-    if (std::ranges::any_of(old, &OutputState::stream)) std::ranges::copy(old, outputs.begin() + span.first);
-  }
-  return outputs;
-}
-
-/// Whether `next` brings no stream in place of the one that `old` sounds. To take a backup away brings none.
-bool gives_way_at_once(const OutputState& old, const OutputState& next) {
-  if (old.stream() != next.stream()) return old.stream() == 0;
-  return !old.on_backup() || old.backup() == next.backup() || (next.backup() == 0 && same_source(old, next));
-}
-
-/// A route that replaces another stream waits for its own. One that is `cued` does not: a scene keeps its sample.
-Outputs outgoing_under(const Outputs& outputs, const Outputs& heard, const std::vector<bool>& cued) {
-  Outputs outgoing(outputs.size());
-  for (const Span span : route_spans(outputs)) {
-    const auto old = std::span(heard).subspan(span.first, span.count);
-    const auto next = std::span(outputs).subspan(span.first, span.count);
-    if ((cued.empty() || !cued[span.first]) && !std::ranges::equal(old, next, gives_way_at_once))
-      std::ranges::copy(old, outgoing.begin() + span.first);
-  }
-  return outgoing;
-}
-
 std::vector<bool> differences(const Outputs& one, const Outputs& other) {
   std::vector<bool> found(std::max(one.size(), other.size()));
   for (std::size_t index = 0; index < found.size(); ++index) {
@@ -95,8 +75,7 @@ void supersede(Receipt& receipt, std::string reason = "a later change overtook i
 /// Moves the fired cues that can no longer be taken back into the outputs.
 void fold(Table& table) {
   for (const proto::Cue* cue : table.cues()) {
-    const Receipt* receipt = table.receipt(cue->request());
-    if (cue->fired() == 0 || (receipt && receipt->revocable())) return;
+    if (cue->fired() == 0 || is_revocable(table, *cue)) return;
     Outputs outputs = table.pages(Kind::kOutputs);
     run_edits(cue->edits(), table, outputs);
     table.put_pages(Kind::kOutputs, outputs);
@@ -137,10 +116,10 @@ void supersede_pending(Table& table, auto is_overtaken) {
 }
 
 /// Follows any change of the outputs. Returns which of them changed.
-std::vector<bool> settle(Table& table, const Before& before, const std::vector<bool>& cued = {}) {
+std::vector<bool> settle(Table& table, const Before& before, const EditResult& change = {}, bool is_cue = false) {
   fold(table);
   const Outputs outputs = table.outputs();
-  table.put_pages(Kind::kOutgoing, outgoing_under(outputs, before.heard, cued));
+  table.put_pages(Kind::kOutgoing, outgoing_after(outputs, before.heard, change, is_cue));
   supersede_pending(table, [&](const Receipt& it) {
     return !before.above.contains(it.request()) && has_changed_settings(it, before.outputs, outputs);
   });
@@ -165,6 +144,23 @@ void note_result(const Table& table, const EditResult& result, const Outputs& ow
   if (!result.trouble.empty()) supersede(receipt, result.trouble);
 }
 
+/// A change has gone beneath that fired cue, or has been taken from there. If the cue now comes to something else, its
+/// proof no longer counts. Nobody has been told of that proof, as the cue is not closed.
+void reopen_if_altered(Table& table, const proto::Cue& cue) {
+  if (!is_revocable(table, cue)) return;
+  Receipt receipt = *table.receipt(cue.request());
+  if (receipt.result() != Receipt::DONE && receipt.result() != Receipt::UNPROTECTED) return;
+  Outputs own = table.outputs_before(cue.fired());
+  const EditResult result = run_edits(cue.edits(), table, own);
+  const auto is_same = [](const proto::OutputRange& one, const proto::OutputRange& other) {
+    return one.first() == other.first() && one.count() == other.count();
+  };
+  if (result.trouble.empty() && std::ranges::equal(receipt.outputs(), ranges_of(result.set), is_same)) return;
+  receipt.set_result(Receipt::PENDING);
+  note_result(table, result, own, receipt);
+  table.put(receipt);
+}
+
 /// An earlier change has gone beneath that fired cue, which ends as it would have if the two had come in order.
 void review(Table& table, const proto::Cue& cue) {
   const Receipt* open = table.receipt(cue.request());
@@ -179,7 +175,7 @@ void review(Table& table, const proto::Cue& cue) {
 /// Makes a change at that rank. The caller puts `receipt` into the table afterwards.
 void fire(Table& table, proto::Cue cue, std::uint64_t rank, Before before, Receipt& receipt) {
   Outputs own = table.outputs_before(rank);
-  const EditResult result = run_edits(cue.edits(), table, own);
+  EditResult result = run_edits(cue.edits(), table, own);
   for (const proto::Cue* later : table.cues()) {
     if (later->fired() < rank) continue;
     if (!before.is_version) before.above.insert(later->request());
@@ -192,8 +188,18 @@ void fire(Table& table, proto::Cue cue, std::uint64_t rank, Before before, Recei
                       std::ranges::count(cue.edits(), proto::Edit::REVERT, &proto::Edit::verb) == cue.edits_size());
   cue.set_fired(rank);
   table.put(cue);
+  for (const proto::Cue* later : table.cues()) {
+    if (later->fired() > rank) reopen_if_altered(table, *later);
+  }
   for (const RequestKey request : before.above) review(table, *table.cue(request));
-  settle(table, before, receipt.has_at() ? result.sourced : std::vector<bool>{});
+  // A version's edits of backups are the difference between two files, and neither file need have the outgoing route.
+  if (before.is_version) result.backup_edits.clear();
+  settle(table, before, result, receipt.has_at());
+  // Nothing proves the revert of an outgoing route, so that waits with the route which is to replace it.
+  for (const auto& [verb, span] : result.backup_edits) {
+    for (int index = span.first; verb == proto::Edit::REVERT && index < span.end(); ++index)
+      result.set[index] = result.set[index] || before.heard[index].on_backup();
+  }
   note_result(table, result, own, receipt);
   if (has_set(receipt, Setting::tone))
     supersede_pending(table, [&](const Receipt& it) { return share_a_tone(it, receipt); });
@@ -356,9 +362,13 @@ Result<> withdraw(Table& table, const proto::Op& op, Receipt& receipt) {
     target.set_receivers(op.receivers());
     target.set_version(receipt.version());
   }
-  receipt.set_late(has_cue && table.cue(request)->fired() > 0);
+  const std::uint64_t rank = has_cue ? table.cue(request)->fired() : 0;
+  receipt.set_late(rank > 0);
   const Before before(table);
   table.erase(Kind::kCue, request);
+  for (const proto::Cue* later : table.cues()) {
+    if (rank > 0 && later->fired() > rank) reopen_if_altered(table, *later);
+  }
   supersede(target, "it was withdrawn");
   target.set_withdrawn_by(op.request());
   table.put(target);
@@ -543,7 +553,7 @@ Forecast forecast(const Table& table, media::SampleTime at) {
     if (cue->fired() > 0 || cue->at() > at.n) continue;
     const Outputs heard = sounding(then.outputs, then.outgoing);
     const EditResult result = run_edits(cue->edits(), table, then.outputs);
-    then.outgoing = outgoing_under(then.outputs, heard, result.sourced);
+    then.outgoing = outgoing_after(then.outputs, heard, result, /*is_cue=*/true);
     for (std::size_t index = 0; cue->at() == at.n && index < result.set.size(); ++index) {
       if (result.set[index]) then.cued[index] = true;
     }

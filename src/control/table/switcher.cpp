@@ -187,12 +187,14 @@ void Switcher::patch(media::SampleTime from, LocalTime now) {
   Forecast then = forecast(*table_, from);
   last_ = {last_.serial + 1, revision_, from, from, std::vector<bool>(then.outputs.size()), table_->show().number()};
   awaited_.clear();
+  takeovers_.clear();
   std::vector<media::Route> routes = table_->routes(then.outputs);
   for (const media::Route& route : routes) {
     const auto old = std::span(then.outgoing).subspan(route.output, route.channels);
     if (std::ranges::none_of(old, &OutputState::stream)) continue;
     if (either_source(route, [&](const media::Stream& it) { return has_come(it, now); })) {
       takeovers_.push_back(feed_of(route).outputs);
+      std::ranges::fill(old, OutputState{});
       continue;
     }
     std::ranges::copy(old, then.outputs.begin() + route.output);
@@ -201,6 +203,7 @@ void Switcher::patch(media::SampleTime from, LocalTime now) {
     if (route.backup) awaited_[stream_key(route.backup->stream)] = route.backup->stream;
   }
   patched_ = table_->routes(then.outputs);
+  outgoing_ = std::move(then.outgoing);
   // A rack that is starting has joined its outgoing routes too, so their silence is a gap from this patch on.
   if (last_.serial == 1 && !awaited_.empty()) std::ranges::copy(patched_, std::back_inserter(routes));
 
@@ -217,7 +220,8 @@ void Switcher::patch(media::SampleTime from, LocalTime now) {
   prepare({});
   // The crew expects sound from a scene's very sample, so silence from then on is a gap.
   for (const media::Route& route : patched_) {
-    if (then.cued[route.output]) playout_.begin_regardless(route);
+    const auto first = then.cued.begin() + route.output;
+    if (std::count(first, first + route.channels, true) > 0) playout_.begin_regardless(route);
   }
   joining_since_.reset();
   joined_.clear();

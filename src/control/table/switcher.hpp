@@ -57,8 +57,12 @@ class Switcher {
   Proof proof_of(StreamKey stream) const;
   const Tails& tails() const { return tails_; }
 
-  /// The routes that have taken over from outgoing ones since the last call.
-  std::vector<Span> take_takeovers() { return std::exchange(takeovers_, {}); }
+  /// The outgoing routes that the last patch left playing. Only the switcher decides that a new stream has come.
+  const Outputs& outgoing() const { return outgoing_; }
+  /// The routes that took over from outgoing ones in the last patch.
+  const std::vector<Span>& takeovers() const { return takeovers_; }
+  /// Whether the last patch was made from `table` as it is now, but for the cues that have fired since.
+  bool has_patched(const Table& table) const { return &table == table_ && !table_is_new(); }
 
   /// Whether a switch has been made or has taken hold, or a proof has come, since the last call.
   bool take_news() { return std::exchange(news_, false); }
@@ -121,6 +125,7 @@ class Switcher {
   LocalTime proof_from_;
   std::vector<media::Route> patched_;
   std::map<StreamKey, media::Stream> awaited_;  ///< the streams of what the last patch deferred
+  Outputs outgoing_;
   std::vector<Span> takeovers_;
   std::vector<media::Route> playing_;
   std::map<StreamKey, Watched> watched_;

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "base/assert.hpp"
 #include "control/table/backup_edit.hpp"
 #include "control/table/edit.hpp"
+#include "control/table/outgoing.hpp"
 #include "control/table/step.hpp"
 
 namespace corvane::control {
@@ -92,15 +94,28 @@ LocalTime TablePlayer::drive_outputs(LocalTime now) {
   return next;
 }
 
+void TablePlayer::save_switch(LocalTime now) {
+  if (!switcher_.has_patched(table_)) return;
+  const std::pair state{switcher_.last().serial, table_.digest_of_sound()};
+  if (std::exchange(saved_switch_, state) == state) return;
+  // A cue is patched shortly before it fires. Until then the table is not the one that the switcher has decided for.
+  const bool is_behind = std::ranges::any_of(table_.cues(), [&](const proto::Cue* cue) {
+    return cue->fired() == 0 && cue->at() <= switcher_.last().cues_until.n;
+  });
+  Outputs outgoing = is_behind ? table_.outgoing() : switcher_.outgoing();
+  for (const Span span : switcher_.takeovers()) std::fill_n(outgoing.begin() + span.first, span.count, OutputState{});
+  table_.put_pages(Kind::kOutgoing, outgoing);
+  CORVANE_ASSERT(is_behind || table_.routes(sounding(table_.outputs(), table_.outgoing())) == switcher_.patched());
+  if (table_.digest_of_sound() == state.second) return;
+  saved_switch_.second = table_.digest_of_sound();
+  changes_.note_step_of_edit({TableCause::other}, now);
+  // An output that begins with its new route has no old one to stay quiet for.
+  if (switcher_.last().serial == 1) drive_outputs(now);
+}
+
 bool TablePlayer::note_switches(LocalTime now, std::optional<media::SampleTime> sample) {
-  const std::vector<Span> takeovers = switcher_.take_takeovers();
   if (must_follow_) return false;
-  if (!takeovers.empty()) {
-    Outputs outgoing = table_.outgoing();
-    for (const Span span : takeovers) std::fill_n(outgoing.begin() + span.first, span.count, OutputState{});
-    table_.put_pages(Kind::kOutgoing, outgoing);
-    changes_.note_step_of_edit({TableCause::other}, now);
-  }
+  save_switch(now);
   must_prove_ |= switcher_.take_news();
   const bool proves = sample && std::exchange(must_prove_, false);
   if (proves) {

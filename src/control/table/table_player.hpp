@@ -48,6 +48,9 @@ class TablePlayer {
   bool note_switches(LocalTime now, std::optional<media::SampleTime> sample);
 
  private:
+  /// Notes in the table which outgoing routes still play, and asserts that what is saved is then what plays.
+  void save_switch(LocalTime now);
+
   Table& table_;
   Attachment& attachment_;
   const OpInbox& inbox_;
@@ -65,6 +68,7 @@ class TablePlayer {
   bool lacks_table_ = false;
   bool must_follow_ = true;  ///< the switcher has yet to be told of a change
   bool must_prove_ = false;
+  std::pair<Serial, std::uint64_t> saved_switch_{};  ///< the last switch and the table's digest, when they last agreed
 };
 
 }  // namespace corvane::control

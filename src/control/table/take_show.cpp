@@ -90,7 +90,7 @@ class Remains {
   }
 
  private:
-  /// An edit whose stream is gone still silences the outputs that it was to feed.
+  /// An edit whose stream is gone stays, since a later edit of its cue may swap the outputs that it was to feed.
   void cut(proto::Edit& edit) const {
     proto::Route& route = *edit.mutable_route();
     if (names_stream(edit)) {
@@ -130,18 +130,23 @@ class Remains {
   std::map<StreamKey, std::uint32_t> narrowed_;  ///< from so many channels
 };
 
-/// The receipts stay, so that no request runs twice.
-void empty(Table& table) {
-  for (const proto::Cue* cue : table.cues()) {
-    const proto::Receipt* open = table.receipt(cue->request());
-    if (!open || is_closed(*open)) continue;
+void end_cue(Table& table, RequestKey request, std::string reason) {
+  if (const proto::Receipt* open = table.receipt(request); open && !is_closed(*open)) {
     proto::Receipt receipt = *open;
     receipt.set_result(proto::Receipt::SUPERSEDED);
-    receipt.set_reason("the show was begun afresh");
+    receipt.set_reason(std::move(reason));
     receipt.set_revocable(false);
+    // So a withdrawal, which other receivers may still need, is not refused here as too late.
+    if (table.cue(request)->fired() == 0) receipt.clear_outputs();
     table.put(receipt);
   }
-  for (const Kind kind : {Kind::kOutputs, Kind::kOutgoing, Kind::kCue, Kind::kShare, Kind::kShow}) {
+  table.erase(Kind::kCue, request);
+}
+
+/// The receipts stay, so that no request runs twice.
+void empty(Table& table) {
+  for (const proto::Cue* cue : table.cues()) end_cue(table, cue->request(), "the show was begun afresh");
+  for (const Kind kind : {Kind::kOutputs, Kind::kOutgoing, Kind::kShare, Kind::kShow}) {
     for (const proto::Row* row : table.rows(kind)) table.erase(kind, row->id());
   }
 }
@@ -154,6 +159,11 @@ void cut_cues_and_shares(Table& table, const Remains& remains, bool has_outputs)
       if (row.has_cue()) remains.cut(*row.mutable_cue());
       row.has_share() && !has_outputs ? table.erase(kind, row.id()) : table.put(std::move(row));
     }
+  }
+  const auto is_void = [](const proto::Edit& it) { return names_stream(it) && it.route().stream() == 0; };
+  for (const proto::Cue* cue : table.cues()) {
+    if (cue->scheduled() && cue->fired() == 0 && std::ranges::all_of(cue->edits(), is_void))
+      end_cue(table, cue->request(), "an edit of the show took away what it was to play");
   }
 }
 
