@@ -21,7 +21,9 @@ Patch setting_of(Span outputs, Setting setting, int value) {
 
 class OneRack : public AtTheDesk {
  public:
-  OneRack() : AtTheDesk(small_plant(1, kOutputs)) { model.store().keeps_past = amp().disk.keeps_past = false; }
+  explicit OneRack(std::size_t racks = 1) : AtTheDesk(small_plant(racks, kOutputs)) {
+    model.store().keeps_past = amp().disk.keeps_past = false;
+  }
 
  protected:
   Model::Node& amp() { return model.node(0); }
@@ -154,7 +156,7 @@ class RandomWork : public OneRack {
 };
 
 TEST(WhatIsHeard, IsWhatIsSavedAndListedAfterEveryStepOfRandomWork) {
-  for (const std::uint64_t seed : corvane::test::seeds(40)) {
+  for (const std::uint64_t seed : corvane::test::seeds(100)) {
     if (testing::Test::HasFailure()) break;
     SCOPED_TRACE(fmt::format("seed {}", seed));
     RandomWork(seed).TestBody();
@@ -197,6 +199,9 @@ TEST_F(OneRack, ABackupThatIsRemovedStopsPlayingUnderASwapThatWaits) {
 /// An armed change, and a request that is accepted just before its sample.
 class LateRequest : public OneRack {
  public:
+  /// The other racks are the keepers, so that an apply commits at once.
+  LateRequest() : OneRack(3) {}
+
   struct Ending {
     Outcome outcome = Outcome::pending;
     std::vector<Span> outputs;

@@ -574,8 +574,8 @@ std::vector<bool> outputs_set_by(const Table& table, const proto::Op& op) {
   Outputs outputs = outputs_for(table, op);
   if (op.has_show() && patches_file_routes(table.show(), op)) return outputs_altered(table.show(), op.show(), outputs);
   Edits edits = edits_of(table, op);
-  // The table may not have their streams yet, and an edit that is cut needs none.
-  for (proto::Edit& edit : edits) edit.set_cut_to(0);
+  // The table may not have their streams yet, and an edit that has a cut needs none. This one takes nothing away.
+  for (proto::Edit& edit : edits) edit.set_cut_to(~std::uint32_t{});
   // An edit of backups claims its whole span, as a removal does, whatever sources it finds there.
   const auto backups = std::stable_partition(edits.begin(), edits.end(), std::not_fn(is_backup_edit));
   for (auto edit = backups; edit != edits.end(); ++edit) {
