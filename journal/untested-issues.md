@@ -62,6 +62,6 @@ Each is now in [the known issues](../docs/reference/known-issues.md), with an ex
 | Row | Why | Pinned by |
 |---|---|---|
 | KB87 | A packet of 0.1.0 looks like a forged one. It is now in [the limits](../docs/reference/limits.md) | `Tags.ASenderWithoutTagsIsSilentUntilItsUpgrade` |
-| `recall-undoes-a-revert` | The manual says so | `OneTable.ARevertOutlastsARecallOnlyIfItWasOfTheWholeRoute` |
+| `recall-undoes-a-revert` | The manual says so | [Mended later](bugs/bug-recall-undid-a-partial-revert.md) |
 | `replugged-controller-gives-no-backup` | Another leader may have patched the absent rack | `ALeaderThatMayHaveARival.DoubtsItsListsWhileItIsCutOff` |
 | `accept-cable-signal-kills-a-program` | A library must leave its program's signals alone, and the advice says so | Nothing |

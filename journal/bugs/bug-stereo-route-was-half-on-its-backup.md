@@ -13,4 +13,4 @@
 **Test.** `OneTable.ARecalledStereoRouteIsWhollyOnItsBackupIfOneSideHasStayedThere`.
 
 An independent test met that cost: a recall of the same patch undoes a revert of one side. It stays so. The recall makes one route of both sides, and the manual promises that the other side stays on its backup through a recall.
-`OneTable.ARevertOutlastsARecallOnlyIfItWasOfTheWholeRoute` pins that.
+That was [mended later](bug-recall-undid-a-partial-revert.md).

@@ -329,3 +329,17 @@ def test_show_diff_tells_of_a_live_patch_that_an_apply_would_leave_wrong(tmp_pat
         api.acknowledged(add("vocal", "array", 2))
         told = ask(plant, "show", "diff", show_file(tmp_path))
         assert "no change" not in told and "live patch differs" in told and "from vocal:1 to main:2" in told
+
+
+def test_the_previews_name_an_armed_change_that_loses_its_stream_and_it_silences_nothing(tmp_path):
+    backup = tmp_path / "backup"
+    with patchable(tmp_path) as (plant, api):
+        ask(plant, "backup", backup)
+        before = playing(api)
+        ask(plant, "stream", "add", "dj", "--from", "box")
+        plant.ask("route", "add", "dj", "array:1", "--id", "dj-cue", "--at", "+3600s", "--wait", 0)
+        eventually(lambda: [change["unconfirmed"] for change in api.get("/armed")["changes"]] == [[]])
+        assert re.search(r"array +1-2 +dj +an armed change", ask(plant, "show", "diff", show_file(tmp_path)))
+        ask(plant, "restore", backup)
+        eventually(lambda: api.get("/requests/dj-cue")["outcome"] == "superseded")
+        assert api.get("/armed")["changes"] == [] and playing(api) == before

@@ -1945,7 +1945,7 @@ TEST_F(ShowEdits, AnArmedSwapDoesNotBringBackAStreamThatAnApplyHasRemoved) {
     { at = "4s", do = "apply-show", file = "less.toml", remove_routes = true },
     { at = "5s", do = "delay-route", node = "amp", output = 1, delay = "1ms" })");
   EXPECT_TRUE(run.holds({Promise::play, Promise::ack}));
-  EXPECT_EQ(ends_playing(run, "amp"), Names{});
+  EXPECT_EQ(ends_playing(run, "amp"), Names{"mix"});
 }
 
 TEST_F(ShowEdits, AReplacementThatAnApplyFollowsAtOnceIsAcknowledged) {
