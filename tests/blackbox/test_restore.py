@@ -335,11 +335,11 @@ def test_the_previews_name_an_armed_change_that_loses_its_stream_and_it_silences
     backup = tmp_path / "backup"
     with patchable(tmp_path) as (plant, api):
         ask(plant, "backup", backup)
-        before = playing(api)
+        before = playing(plant)
         ask(plant, "stream", "add", "dj", "--from", "box")
         plant.ask("route", "add", "dj", "array:1", "--id", "dj-cue", "--at", "+3600s", "--wait", 0)
         eventually(lambda: [change["unconfirmed"] for change in api.get("/armed")["changes"]] == [[]])
         assert re.search(r"array +1-2 +dj +an armed change", ask(plant, "show", "diff", show_file(tmp_path)))
         ask(plant, "restore", backup)
         eventually(lambda: api.get("/requests/dj-cue")["outcome"] == "superseded")
-        assert api.get("/armed")["changes"] == [] and playing(api) == before
+        assert api.get("/armed")["changes"] == [] and playing(plant) == before
