@@ -29,7 +29,7 @@ struct Rack {
   NodeId node = 0;
   ExpectedRoutes expected;
   std::map<TrueTime, std::shared_ptr<const AllowedRoutes>> tables{};  ///< the routes of each that the box has held
-  std::deque<Spell> spells;     ///< in the order started
+  std::deque<Spell> spells;                                           ///< in the order started
   Spans without_time{};         ///< as in the context, which forgets it before acknowledgements are judged
   Spans before_table{};         ///< the start of each life, until it first sounds or follows a table that is not blank
   Spans behind_cues{};          ///< when a version of the show waited in its mailbox for earlier cues

@@ -89,10 +89,12 @@ std::vector<Wait> waits_of(const CheckContext& context, const Rack& rack, std::i
   for (const Rack::Spell& spell : rack.spells) {
     if (!spell.feed.feeds(output)) continue;
     const Feed feed = context.versions.original_of(spell.feed);
-    const TrueTime stopped = std::min(spell.stopped, end_of(context.history.node(rack.node).lives[spell.life]));
+    const Span its_life = context.history.node(rack.node).lives[spell.life];
+    const TrueTime stopped = std::min(spell.stopped, end_of(its_life));
     const auto close = [&](TrueTime at) {
       Tail& tail = waits.emplace_back(*open).tail;
-      if (spell.until > spell.from) tail.sounding += between(std::max(tail.stopped, spell.started), at);
+      const TrueTime silent = at == spell.stopped && at != TrueTime::never() ? at + length_of_tail(spell) : at;
+      if (spell.until > spell.from) tail.sounding += between(std::max(tail.stopped, spell.started), silent) & its_life;
       tail.sounding -= rack.expected.behind() + rack.before_table;
       tail.known_over = at == TrueTime::never() ? at : known_over_by(context, rack, spell, at);
     };

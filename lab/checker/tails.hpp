@@ -8,7 +8,7 @@
 namespace corvane::checker {
 
 struct Tail {
-  TrueTime stopped;     ///< when its receiver said so
+  TrueTime stopped;       ///< when its receiver said so
   Spans sounding{};       ///< for as long as it surely did
   TrueTime known_over{};  ///< by when its receiver must know that it has ended
 };

@@ -138,10 +138,12 @@ def test_the_checker_catches_an_unmute_that_is_too_early_or_too_late(tmp_path, l
     assert_moved_unmute_is_caught(run, tmp_path, later, complaint)
 
 
-def test_an_unmute_does_not_wait_for_a_swap_whose_stream_does_not_come(tmp_path):
+@pytest.mark.parametrize("later, complaint", [(-1.5, "a source that it had lost"), (-0.5, "it had lost"), (0.3, TOO_LATE)])
+def test_an_unmute_waits_for_a_swap_whose_stream_has_not_come(tmp_path, later, complaint):
     run, _ = night(
         tmp_path, at(4, "set-outputs", muted=True), patch(5), at(6, "power-off", "side"),
         at(8, "swap-route", output=1, stream='"dead"', first_channel=1), at(8.1, "set-outputs", muted=False),
+        at(9, "power-on", "side"),
     )
-    assert Speaker(run, "amp").window(8.3, 480)[0].any()
-    assert_moved_unmute_is_caught(run, tmp_path, 0.3, TOO_LATE)
+    assert not Speaker(run, "amp").window(8.3, RATE // 2)[0].any()
+    assert_moved_unmute_is_caught(run, tmp_path, later, complaint)

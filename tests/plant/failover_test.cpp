@@ -110,7 +110,8 @@ TEST_F(ShowEdits, AnUnmuteUnderASwapWaitsUntilTheNewSenderIsOn) {
     EXPECT_EQ(ends_playing(run, "amp"), Names{"dj"});
     const auto levels = run.facts<evidence::LevelSet>("amp");
     EXPECT_FALSE(levels.back().level.muted);
-    for (const auto& set : levels) EXPECT_TRUE(set.level.muted || set.when < TrueTime{} + 4s || set.when > TrueTime{} + 9500ms);
+    for (const auto& set : levels)
+      EXPECT_TRUE(set.level.muted || set.when < TrueTime{} + 4s || set.when > TrueTime{} + 9500ms);
   }
 }
 

@@ -211,8 +211,8 @@ void OutputDriver::drop_ceilings(const Table& table, const Switcher& switcher, L
     const Switcher::Switch& held = switcher.held();
     if (ceiling.awaited_switch == 0 || held.serial < ceiling.awaited_switch) continue;
     // A switch whose new stream has not come leaves the old source playing.
-    const bool plays_on = index < std::min<std::size_t>(held.deferred.size(), table.show().outputs()) && held.deferred[index] &&
-                          switcher.tails().is_losing_a_source(index, table.outputs()[index]);
+    const bool plays_on = index < std::min<std::size_t>(held.deferred.size(), table.show().outputs()) &&
+                          held.deferred[index] && switcher.tails().is_losing_a_source(index, table.outputs()[index]);
     ceiling = {ceiling.most, switcher.tails().played_out(index), plays_on ? held.serial + 1 : 0};
   }
   const auto is_over = [&](const auto& it) { return it.second.awaited_switch == 0 && now >= it.second.ends; };
@@ -329,7 +329,8 @@ LocalTime OutputDriver::run(const Table& table, const Switcher& switcher, LocalT
   }
   // The switcher asks for the turns that end its wait for a stream.
   const LocalTime poll = switcher.held().serial < next_switch(switcher) ? now + 1ms : LocalTime::never();
-  for (const auto& [index, ceiling] : ceilings_) next = std::min(next, ceiling.awaited_switch != 0 ? poll : ceiling.ends);
+  for (const auto& [index, ceiling] : ceilings_)
+    next = std::min(next, ceiling.awaited_switch != 0 ? poll : ceiling.ends);
   next = std::min(next, run_tones(now));
   for (; !ramps_end_.empty() && *ramps_end_.begin() <= now; has_news_ = true) ramps_end_.erase(ramps_end_.begin());
   return ramps_end_.empty() ? next : std::min(next, *ramps_end_.begin());

@@ -17,7 +17,8 @@ void TableChanges::note(TableChange change) {
     if (kind == Kind::kReceipt) unsaved_receipts_[id] = false;
     if (kind == Kind::kReceipt && !table_.find(kind, id)) unsaved_receipts_.erase(id);
     must_name_ |= kind == Kind::kSource;
-    if (kind == Kind::kOutputs || kind == Kind::kOutgoing || kind == Kind::kCue || kind == Kind::kShow) driver_.note_change();
+    if (kind == Kind::kOutputs || kind == Kind::kOutgoing || kind == Kind::kCue || kind == Kind::kShow)
+      driver_.note_change();
   }
   if (!keys.empty()) tell(change);
 }
