@@ -17,21 +17,6 @@ void TableModel::Output::set(control::Setting setting, std::int32_t value) {
   if (settings[mute] == 0 || (setting == restore_ends && last_restore == 0)) settings.is_restoring = false;
 }
 
-void TableModel::Output::take_delay(const Output& other) {
-  delay_samples = other.delay_samples;
-  delayed_by = other.delayed_by;
-  has_named_delay = other.has_named_delay;
-}
-
-void TableModel::Output::go_back_to(Output earlier) {
-  using enum control::Setting;
-  if (earlier.stream && earlier.settings[mute] != 0) settings[mute] = 1;
-  if (earlier.stream) settings[gain] = std::min(settings[gain], earlier.settings[gain]);
-  earlier.settings = settings;
-  earlier.last_restore = last_restore;
-  *this = earlier;
-}
-
 Span TableModel::route_at(const Outputs& outputs, std::int64_t output) {
   const auto is_joined = [&](std::int64_t upper) {
     if (upper == 0 || upper == std::ssize(outputs)) return false;
@@ -59,6 +44,34 @@ AllowedRoutes TableModel::routes_of(const Outputs& outputs) {
   return routes;
 }
 
+void TableModel::copy_delays_of_silent(const Outputs& outputs, Span span, Outputs& uncut) const {
+  uncut.resize(outputs.size(), {.delay_samples = default_delay_});
+  for (std::int64_t output = span.lower(); output < span.upper(); ++output) {
+    if (uncut[output].stream) continue;
+    uncut[output].delay_samples = outputs[output].delay_samples;
+    uncut[output].delayed_by = outputs[output].delayed_by;
+    uncut[output].has_named_delay = outputs[output].has_named_delay;
+  }
+}
+
+/// An output whose new source has been cut keeps its old one, and that gets no rise of level from the same change.
+void TableModel::undo_cuts(const Spans& cut, const Spans& sourced, Outputs uncut, Outputs& outputs) const {
+  using enum control::Setting;
+  if (!cut.empty()) uncut.resize(outputs.size(), {.delay_samples = default_delay_});
+  for (const Span span : cut) {
+    for (std::int64_t output = span.lower(); output < span.upper(); ++output) {
+      const Output asked = std::exchange(outputs[output], uncut[output]);
+      control::OutputSettings& settings = outputs[output].settings = asked.settings;
+      outputs[output].last_restore = asked.last_restore;
+      if (!uncut[output].stream) continue;
+      settings[mute] = std::max(settings[mute], uncut[output].settings[mute]);
+      settings[gain] = std::min(settings[gain], uncut[output].settings[gain]);
+    }
+    if (span.upper() < std::ssize(outputs) && !boost::icl::contains(sourced, span.upper()))
+      outputs[span.upper()].continues = uncut[span.upper()].continues;
+  }
+}
+
 /// Returns the outputs that were set. An edit that finds no route to alter, or is too wide for its stream, does
 /// nothing.
 Spans TableModel::run(const std::vector<Edit>& edits, Outputs& outputs, const Request* request) const {
@@ -69,7 +82,8 @@ Spans TableModel::run(const std::vector<Edit>& edits, Outputs& outputs, const Re
       !edits.empty() && edits.front().verb == Verb::remove && edits.front().count == length(kEveryOutput);
   const bool spares_locks = is_recall && !edits.front().overrides_lock && std::ranges::any_of(outputs, is_locked);
   const Outputs before = spares_locks ? outputs : Outputs{};
-  Outputs uncut = std::ranges::any_of(edits, &Edit::is_cut) ? outputs : Outputs{};
+  const bool has_cuts = std::ranges::any_of(edits, &Edit::is_cut);
+  Outputs uncut = has_cuts ? outputs : Outputs{};
   Spans sourced;
   for (const Edit& edit : edits) {
     if (edit.verb >= Verb::backup) {
@@ -115,24 +129,14 @@ Spans TableModel::run(const std::vector<Edit>& edits, Outputs& outputs, const Re
       output->continues = output != first || joins_below;
       output->patched_by = request;
     }
-    if (!cut.empty()) uncut.resize(outputs.size(), {.delay_samples = default_delay_});
-    if (edit.verb == Verb::delay) {
-      for (std::int64_t output = span.lower(); output < std::min(span.upper(), std::ssize(uncut)); ++output) {
-        if (!uncut[output].stream) uncut[output].take_delay(outputs[output]);
-      }
-      continue;
-    }
+    if (edit.verb == Verb::delay && has_cuts) copy_delays_of_silent(outputs, span, uncut);
+    if (edit.verb == Verb::delay) continue;
     sourced += span;
     if (end != outputs.end()) end->continues = joins_above;
     cut -= span;
     if (edit.is_cut) cut += span & Span{span.lower() + edit.width - edit.channel, kForever};
   }
-  if (!cut.empty()) uncut.resize(outputs.size(), {.delay_samples = default_delay_});
-  for (const Span span : cut) {
-    for (std::int64_t output = span.lower(); output < span.upper(); ++output) outputs[output].go_back_to(uncut[output]);
-    if (span.upper() < std::ssize(outputs) && !boost::icl::contains(sourced, span.upper()))
-      outputs[span.upper()].continues = uncut[span.upper()].continues;
-  }
+  undo_cuts(cut, sourced, std::move(uncut), outputs);
   touched -= cut;
   for (std::int64_t output = 0; output < std::ssize(before); ++output) {
     if (!is_locked(before[output])) continue;

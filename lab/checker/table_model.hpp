@@ -144,9 +144,6 @@ class TableModel {
     std::int32_t last_restore = 0;  ///< the tag of the last that began, unless the output has been muted since
 
     void set(control::Setting setting, std::int32_t value);
-    void take_delay(const Output& other);
-    /// For an output whose new source has been cut. The source that stays gets none of a rise that came with that.
-    void go_back_to(Output earlier);
     bool is_locked() const { return settings[control::Setting::lock] != 0; }
     void cut() {
       stream.reset();
@@ -158,6 +155,8 @@ class TableModel {
   static Span route_at(const Outputs& outputs, std::int64_t output);
   static AllowedRoutes routes_of(const Outputs& outputs);
   Spans run(const std::vector<Edit>& edits, Outputs& outputs, const Request* request = nullptr) const;
+  void copy_delays_of_silent(const Outputs& outputs, Span span, Outputs& uncut) const;
+  void undo_cuts(const Spans& cut, const Spans& sourced, Outputs uncut, Outputs& outputs) const;
   void run_cues(const std::function<bool(const Change&)>& is_meant, Outputs& outputs) const;
   Outputs outputs_at(std::size_t position) const;
   static void cut_outputs(const ShowChange& change, Outputs& outputs);
