@@ -44,6 +44,32 @@ AllowedRoutes TableModel::routes_of(const Outputs& outputs) {
   return routes;
 }
 
+void TableModel::patch(const Edit& edit, Span span, bool is_recall, const Request* request, Outputs& outputs) {
+  const auto first = outputs.begin() + span.lower();
+  const auto end = outputs.begin() + span.upper();
+  const bool has_stream = edit.verb == Verb::add || edit.verb == Verb::swap;
+  const bool keeps_joins = !is_recall && !edit.overrides_lock;
+  const bool joins_below =
+      keeps_joins && route_at(outputs, span.lower()).lower() < span.lower() && (first - 1)->is_locked();
+  const bool joins_above =
+      keeps_joins && route_at(outputs, span.upper() - 1).upper() > span.upper() && end->is_locked();
+  for (auto output = first; output != end; ++output) {
+    if (edit.delay_samples != kOwnDelay)
+      std::tie(output->delay_samples, output->delayed_by) = std::pair(edit.delay_samples, request);
+    if (edit.delay_samples != kOwnDelay)
+      output->has_named_delay = request && (edit.verb == Verb::delay || (!is_recall && !edit.overrides_lock));
+    if (edit.verb == Verb::delay) continue;
+    if (!has_stream || edit.backup || output->stream != edit.stream ||
+        output->channel != edit.channel + (output - first))
+      output->backup = edit.backup;
+    output->stream = has_stream ? std::optional(edit.stream) : std::nullopt;
+    output->channel = edit.channel + (output - first);
+    output->continues = output != first || joins_below;
+    output->patched_by = request;
+  }
+  if (edit.verb != Verb::delay && end != outputs.end()) end->continues = joins_above;
+}
+
 void TableModel::copy_delays_of_silent(const Outputs& outputs, Span span, Outputs& uncut) const {
   uncut.resize(outputs.size(), {.delay_samples = default_delay_});
   for (std::int64_t output = span.lower(); output < span.upper(); ++output) {
@@ -110,29 +136,10 @@ Spans TableModel::run(const std::vector<Edit>& edits, Outputs& outputs, const Re
     if (has_stream && !edit.is_cut && edit.channel + length(span) > edit.width) continue;
 
     touched += span;
-    const bool keeps_joins = !is_recall && !edit.overrides_lock;
-    const bool joins_below =
-        keeps_joins && route_at(outputs, span.lower()).lower() < span.lower() && is_locked(*(first - 1));
-    const bool joins_above =
-        keeps_joins && route_at(outputs, span.upper() - 1).upper() > span.upper() && is_locked(*end);
-    for (auto output = first; output != end; ++output) {
-      if (edit.delay_samples != kOwnDelay)
-        std::tie(output->delay_samples, output->delayed_by) = std::pair(edit.delay_samples, request);
-      if (edit.delay_samples != kOwnDelay)
-        output->has_named_delay = request && (edit.verb == Verb::delay || (!is_recall && !edit.overrides_lock));
-      if (edit.verb == Verb::delay) continue;
-      if (!has_stream || edit.backup || output->stream != edit.stream ||
-          output->channel != edit.channel + (output - first))
-        output->backup = edit.backup;
-      output->stream = has_stream ? std::optional(edit.stream) : std::nullopt;
-      output->channel = edit.channel + (output - first);
-      output->continues = output != first || joins_below;
-      output->patched_by = request;
-    }
+    patch(edit, span, is_recall, request, outputs);
     if (edit.verb == Verb::delay && has_cuts) copy_delays_of_silent(outputs, span, uncut);
     if (edit.verb == Verb::delay) continue;
     sourced += span;
-    if (end != outputs.end()) end->continues = joins_above;
     cut -= span;
     if (edit.is_cut) cut += span & Span{span.lower() + edit.width - edit.channel, kForever};
   }

@@ -155,6 +155,7 @@ class TableModel {
   static Span route_at(const Outputs& outputs, std::int64_t output);
   static AllowedRoutes routes_of(const Outputs& outputs);
   Spans run(const std::vector<Edit>& edits, Outputs& outputs, const Request* request = nullptr) const;
+  static void patch(const Edit& edit, Span span, bool is_recall, const Request* request, Outputs& outputs);
   void copy_delays_of_silent(const Outputs& outputs, Span span, Outputs& uncut) const;
   void undo_cuts(const Spans& cut, const Spans& sourced, Outputs uncut, Outputs& outputs) const;
   void run_cues(const std::function<bool(const Change&)>& is_meant, Outputs& outputs) const;
