@@ -341,5 +341,5 @@ def test_the_previews_name_an_armed_change_that_loses_its_stream_and_it_silences
         eventually(lambda: [change["unconfirmed"] for change in api.get("/armed")["changes"]] == [[]])
         assert re.search(r"array +1-2 +dj +an armed change", ask(plant, "show", "diff", show_file(tmp_path)))
         ask(plant, "restore", backup)
-        eventually(lambda: api.get("/requests/dj-cue")["outcome"] == "superseded")
+        eventually(lambda: api.send("GET", "/requests/dj-cue").json["outcome"] == "superseded")
         assert api.get("/armed")["changes"] == [] and playing(plant) == before
