@@ -16,6 +16,9 @@ constexpr int kPriority = 70;
 /// In place of one of ALSA's errors: the device moves sound as fast as it is given it, as "null" does.
 constexpr int kHasNoClock = 1;
 
+/// Times its nominal rate. A card that is opened at 44.1 kHz may be clocked at 384.
+constexpr int kFastestCard = 10;
+
 /// ALSA would print several lines at each try to open a card that has gone.
 void ignore_message(const char* /*file*/, int /*line*/, const char* /*function*/, int /*error*/, const char* /*format*/,
                     ...) {}
@@ -140,7 +143,7 @@ int AlsaCard::run_period() {
   AlsaPcm::Level level;
   if (const int error = leader().await_period(level); error < 0) return error;
   const TrueTime now = machine_now();  // after the level, so that a period is only ever noticed late
-  if (time_of(static_cast<long>(periods_) * period) > 2 * (now - started_) + 200ms) return kHasNoClock;
+  if (time_of(static_cast<long>(periods_) * period) > kFastestCard * (now - started_) + 200ms) return kHasNoClock;
 
   if (periods_ < seen_.size()) {
     const long own = period + level.delay - level.held;

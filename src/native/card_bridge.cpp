@@ -54,7 +54,9 @@ void CardBridge::change_card(double card_rate, std::size_t period) {
   to_card_ = media::Resampler(media::kSampleRate, card_rate);
   for (std::size_t input = 0; input < inputs(); ++input) inputs_.own(input).history = from_card_.new_history();
   for (std::size_t output = 0; output < outputs(); ++output) outputs_.own(output).history = to_card_.new_history();
-  pace_.reset(expects_word_clock_);
+  const CardClock if_expected = card_rate == media::kSampleRate ? CardClock::trusted : CardClock::lost;
+  pace_.reset(expects_word_clock_ ? if_expected : CardClock::none);
+  wrong_rate_ = 0;
   choose_filters();
 }
 
@@ -64,7 +66,7 @@ void CardBridge::expect_word_clock() {
 }
 
 void CardBridge::choose_filters() {
-  const bool is_short = pace_.is_locked() && card_rate_ == media::kSampleRate;
+  const bool is_short = pace_.is_locked();
   from_card_.set_short(is_short);
   to_card_.set_short(is_short);
   lookahead_ = from_seconds(std::max(static_cast<double>(from_card_.lookahead()) / card_rate_,
@@ -123,6 +125,14 @@ bool CardBridge::capture_whole(std::span<const std::size_t> channels, media::Sam
   return is_whole;
 }
 
+bool CardBridge::has_splice(std::span<const std::size_t> channels, media::SampleSpan span) const {
+  if (last_splice_ < span.from.n) return false;
+  const auto after_start = [&](std::size_t channel) { return filled_[channel].spliced_at - span.from.n; };
+  const auto is_near = [&](std::size_t it) { return std::abs(after_start(it)) < kLongestOverlap; };
+  const auto is_within = [&](std::size_t it) { return after_start(it) >= 0 && after_start(it) < span.until - span.from; };
+  return std::ranges::all_of(channels, is_near) && std::ranges::any_of(channels, is_within);
+}
+
 void CardBridge::exchange(TrueTime now, Duration ahead, std::size_t frames, std::span<const float* const> in,
                           std::span<float* const> out, WakeEvent* for_inputs) {
   if (frames != period_) {
@@ -135,10 +145,17 @@ void CardBridge::exchange(TrueTime now, Duration ahead, std::size_t frames, std:
     pace_.note_xrun();
   }
   const CardPace::Period period{now, ahead, frames, card_rate_};
+  const bool is_followed = pace_.measure(period);
+  wrong_rate_.store(pace_.wrong_rate().value_or(0), std::memory_order_relaxed);
+  if (!is_followed) {
+    in_doubt_ = true;
+    for (float* output : out) std::fill_n(output, frames, 0.0F);
+    return;
+  }
   if (pace_.place(period)) restart();
   ++periods_since_start_;
   // The period that ends a slide is not in step at its start.
-  if (in_doubt_ && pace_.is_in_step()) in_doubt_ = false;
+  if (const bool in_doubt = !pace_.is_in_step(); in_doubt != in_doubt_) in_doubt_ = in_doubt;
   pace_.advance(period);
   if (pace_.word_clock() != word_clock_) choose_filters();
   drift_ppm_.store(pace_.drift_ppm(), std::memory_order_relaxed);
@@ -152,7 +169,12 @@ void CardBridge::exchange(TrueTime now, Duration ahead, std::size_t frames, std:
 
 // Each direction aims at where the period ends, so neither gathers an error.
 void CardBridge::record(std::span<const float* const> in, std::size_t frames, WakeEvent* for_inputs) {
-  for (std::size_t channel = 0; channel < in.size(); ++channel) inputs_.join(channel, starts_);
+  for (std::size_t channel = 0; channel < in.size(); ++channel) {
+    const bool has_moved = inputs_.own(channel).begun_in != starts_ || inputs_.has_new_delay(channel);
+    const auto is_sound = [](float sample) { return sample != 0; };
+    if (has_moved && std::ranges::any_of(inputs_.own(channel).history, is_sound)) filled_[channel].is_dropping = true;
+    inputs_.join(channel, starts_);
+  }
   const double step = (static_cast<double>(frames) - from_card_.position()) /
                       (static_cast<double>(pace_.position() - recorded_until_) + pace_.fraction());
   std::array<std::array<float, media::Resampler::kMostOut>, kTogether> samples{};
@@ -187,7 +209,11 @@ void CardBridge::deliver(std::size_t channel, media::SampleTime first, std::span
   const bool is_afresh = overlap > kLongestOverlap || overlap < -(1 << kInputRingBits);
   if (is_afresh) filled.from = first.n;
   const std::int64_t kept = is_afresh ? 0 : std::max<std::int64_t>(overlap, 0);
-  if (kept > std::ssize(levels)) return;
+  if (kept >= std::ssize(levels)) return;
+  if (std::exchange(filled.is_dropping, false) && overlap >= 0) {
+    filled.spliced_at = first.n + kept;
+    last_splice_ = std::max(last_splice_.load(), first.n + kept);
+  }
   inputs_.ring(channel).put(first + kept, levels.subspan(kept));
   filled.until.store(first.n + std::ssize(levels), std::memory_order_release);
 }

@@ -61,7 +61,14 @@ class CardBridge {
   /// From one thread, every few seconds for as long as nothing calls exchange().
   void drop_missed(media::SampleTime now);
 
-  /// True from an xrun until the card is known to be in step again. From any thread.
+  /// Frames a second, if that is too far from the card's rate to be followed. Its inputs are then not delivered, and its
+  /// outputs are silent. From any thread.
+  std::optional<double> wrong_rate() const {
+    const double rate = wrong_rate_;
+    return rate > 0 ? std::optional(rate) : std::nullopt;
+  }
+
+  /// False only while the card is measured to be in step. From any thread.
   bool may_be_out_of_step() const { return xrun_ || in_doubt_; }
 
   /// Empty unless the card has delivered that sample. Both lanes may ask for the same one.
@@ -71,6 +78,9 @@ class CardBridge {
 
   /// The same for a packet's L24 of these inputs. False, with any `content`, unless it has delivered all of that.
   bool capture_whole(std::span<const std::size_t> channels, media::SampleTime first, MutableBytes content);
+
+  /// Whether all these inputs have lately dropped sound, and one of them within `span`. That leaves no hole to tell by.
+  bool has_splice(std::span<const std::size_t> channels, media::SampleSpan span) const;
 
   /// Whether the card has yet to reach `end` on this input.
   bool is_short_of(std::size_t channel, media::SampleTime end) const { return filled_[channel].until < end.n; }
@@ -130,6 +140,8 @@ class CardBridge {
   struct Filled {
     std::atomic<std::int64_t> from = 0;
     std::atomic<std::int64_t> until = 0;
+    std::atomic<std::int64_t> spliced_at = 0;  ///< the first sample after the latest sound that was dropped
+    bool is_dropping = false;                  ///< for the card's thread
   };
 
   bool has_reached(std::size_t channel, media::SampleSpan span) const {
@@ -163,7 +175,9 @@ class CardBridge {
   std::uint64_t starts_ = 0;
   std::uint64_t periods_since_start_ = 0;
   std::atomic<bool> xrun_ = false;
-  std::atomic<bool> in_doubt_ = false;
+  std::atomic<bool> in_doubt_ = true;
+  std::atomic<double> wrong_rate_ = 0;
+  std::atomic<std::int64_t> last_splice_ = 0;  ///< of any input
   std::atomic<std::int64_t> muted_from_ = 0;
   std::atomic<std::int64_t> muted_until_ = 0;
   std::atomic<double> drift_ppm_ = 0;

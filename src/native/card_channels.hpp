@@ -50,9 +50,11 @@ class CardChannels {
   /// As of this period.
   std::int64_t delay_in_use(std::size_t channel) const { return in_use_[channel].load(std::memory_order_relaxed); }
 
+  bool has_new_delay(std::size_t channel) const { return delay_in_use(channel) != delay(channel); }
+
   /// For the card's thread, at the start of each period. True in the channel's first since that `start` or jump.
   bool join(std::size_t channel, std::uint64_t start) {
-    if (delay_in_use(channel) != delay(channel)) in_use_[channel].store(delay(channel), std::memory_order_relaxed);
+    if (has_new_delay(channel)) in_use_[channel].store(delay(channel), std::memory_order_relaxed);
     if (std::exchange(own(channel).begun_in, start) == start) return false;
     std::ranges::fill(own(channel).history, 0);
     return true;

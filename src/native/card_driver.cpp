@@ -7,7 +7,7 @@ namespace corvane::native {
 void CardLink::process(TrueTime began, std::size_t frames, std::span<const float* const> in,
                        std::span<float* const> out) {
   const Duration ahead = show_ahead;
-  if (ahead == 0ns) {
+  if (ahead == 0ns || is_freewheeling) {
     for (float* output : out) std::fill_n(output, frames, 0.0F);
     return;
   }

@@ -46,11 +46,15 @@ struct WantedPorts {
 
 /// What a driver shares with the device's lanes.
 struct CardLink {
+  /// Whether its periods come at a pace that is no use.
+  bool is_refused() const { return is_freewheeling || bridge.wrong_rate(); }
+
   /// One period, which `began` by the machine's crystal. For the card's thread. Safe in real time.
   void process(TrueTime began, std::size_t frames, std::span<const float* const> in, std::span<float* const> out);
 
   CardBridge bridge{media::kSampleRate, 0, 0, 0};
   std::atomic<Duration> show_ahead{};                         ///< of the crystal. Zero until the clock is set
+  std::atomic<bool> is_freewheeling = false;  ///< the server has left its card, and runs as fast as it can
   WakeEvent wake;                                             ///< raised whenever a period's inputs can be captured
   std::atomic<Duration> quickest_callback = Duration::max();  ///< from a period's start until its inputs were ready
   std::array<std::atomic<bool>, CardBridge::kMostChannels> goes_nowhere{};        ///< outputs that the card lacks

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "media/sample_time.hpp"
+#include "native/card_rate_meter.hpp"
 #include "native/drift_loop.hpp"
 #include "native/slip_watch.hpp"
 
@@ -35,9 +36,15 @@ class CardPace {
   static constexpr Duration kMostLag = 1ms;
 
   /// For a card that is new, or has come back. It jumps with its next period.
-  void reset(bool is_on_word_clock);
+  void reset(CardClock word_clock);
   void demand_jump() { must_jump_ = true; }
-  void note_xrun() { slips_.begin(false); }
+  void note_xrun();
+
+  /// Takes every period, before the rest. False if the card is too far from its rate to be followed.
+  bool measure(const Period& period);
+
+  /// Frames a second, as last measured. Nothing while the card is followed.
+  std::optional<double> wrong_rate() const { return wrong_rate_; }
 
   /// Moves position() to the period's start, if the card must jump there. True if it has.
   bool place(const Period& period);
@@ -51,7 +58,7 @@ class CardPace {
   /// When the next period should begin. One that is noticed late does not put it off.
   TrueTime next_period() const { return next_period_; }
 
-  bool is_in_step() const { return !slips_.is_watching() && std::abs(to_slide_) < 1; }
+  bool is_in_step() const;
   bool is_sliding() const { return to_slide_ != 0; }
   CardClock word_clock() const { return word_clock_; }
   bool is_locked() const { return word_clock_ == CardClock::trusted || word_clock_ == CardClock::proved; }
@@ -63,11 +70,19 @@ class CardPace {
   double lag(const Period& period) const;
   void jump(TrueTime to, Duration ahead);
   void slide(double lag);
+  void forget_rate();
+  void follow(CardRateMeter::Reading reading, double span);
+  void lose_word_clock();
   void watch_word_clock(const Period& period, double late, double gain);
 
+  CardRateMeter meter_;
+  std::optional<double> wrong_rate_;
+  bool is_rate_known_ = false;
+  std::size_t readings_ = 0;  ///< since the card or its rate was new
   DriftLoop loop_;
   OffsetLoop offset_;
   SlipWatch slips_;
+  int periods_since_watch_ = 0;
   bool must_jump_ = true;
   media::SampleTime position_;
   double fraction_ = 0;

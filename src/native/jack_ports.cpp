@@ -18,6 +18,7 @@ Result<> JackPorts::open() {
                 client_name_);
   }
   server_left_ = false;
+  link_.is_freewheeling = false;
   link_.bridge.change_card(jack_get_sample_rate(client_.get()), jack_get_buffer_size(client_.get()));
   return {};
 }
@@ -117,11 +118,17 @@ Result<> JackPorts::start() {
     return 0;
   };
   const auto latency = [](jack_latency_callback_mode_t, void* self) { static_cast<JackPorts*>(self)->read_delays(); };
+  const auto freewheel = [](int has_begun, void* its_link) {
+    auto* link = static_cast<CardLink*>(its_link);
+    link->bridge.note_xrun();
+    link->is_freewheeling = has_begun != 0;
+  };
   const auto shutdown = [](void* self) { static_cast<JackPorts*>(self)->server_left_ = true; };
   jack_client_t* client = client_.get();
   jack_set_process_callback(client, process, this);
   jack_set_xrun_callback(client, xrun, &link_.bridge);
   jack_set_latency_callback(client, latency, this);
+  jack_set_freewheel_callback(client, freewheel, &link_);
   jack_on_shutdown(client, shutdown, this);
   if (jack_activate(client) != 0) return fail("--jack: the server would not start the client \"{}\"", client_name_);
   return {};

@@ -20,6 +20,9 @@ constexpr Duration kLeastNetworkTime = 250us;
 
 constexpr Duration kCheckInterval = 50ms;
 
+/// A card that is so much later than it may be is not just late.
+constexpr Duration kStopped = 250ms;
+
 /// Between tries to open a card that has gone. A JACK client's threads have also ended by the first.
 constexpr Duration kRetryInterval = 500ms;
 
@@ -85,13 +88,17 @@ Result<> SoundCard::start_driver(const WantedPorts& wanted, std::optional<Durati
 /// Makes the ports that an apply adds, and opens the card again whenever it has gone.
 void SoundCard::run_driver(WantedPorts wanted, const std::stop_token& stop) {
   std::optional<TrueTime> retry_at;
+  const auto drop_missed = [this] {
+    bridge_.drop_missed(media::sample_at(ShowTime{machine_now().ns} + link_.show_ahead.load()));
+  };
   for (; !stop.stop_requested(); std::this_thread::sleep_for(kCheckInterval)) {
     const bool has_changed = wanted_.update();
     if (has_changed) wanted = wanted_.get();
+    if (link_.is_refused()) drop_missed();
     if (retry_at) {
       if (machine_now() < *retry_at) continue;
       driver_->close();
-      bridge_.drop_missed(media::sample_at(ShowTime{machine_now().ns} + link_.show_ahead.load()));
+      drop_missed();
       retry_at = start_driver(wanted, {}) ? std::nullopt : std::optional(machine_now() + kRetryInterval);
     } else if (const Result<> running = driver_->check(); !running) {
       spdlog::error("{}, so this device has no sound until it is back", running.error().message);
@@ -171,12 +178,14 @@ bool SoundCard::capture(const Feeds& feeds, const media::Stream& stream, media::
                         MutableBytes content) {
   const auto* audio = std::get_if<media::AudioFormat>(&stream.format);
   if (!audio || feeds.files.contains(stream.uid)) return true;
+  if (link_.is_refused()) return false;
   // A new port takes a few periods to be made and to begin. With a server that has died, it never does.
   const bool has_waited = reports_with_time_ > 2;
   const auto found = feeds.inputs.find(stream.uid);
   if (found == feeds.inputs.end() || found->second.size() != audio->channels ||
       std::ranges::max(found->second) >= bridge_.inputs()) {
     if (has_waited) {
+      has_lacked_port_ = true;
       ++lost_packets_;
       return false;
     }
@@ -188,7 +197,12 @@ bool SoundCard::capture(const Feeds& feeds, const media::Stream& stream, media::
   if (lacking > 0) has_lacked_input_ = true;
   if (lacking == audio->channels) return false;
   media::SampleTime stamp{packet * audio->samples_per_packet};
-  if (bridge_.capture_whole(found->second, stamp, content)) {
+  const bool is_captured = bridge_.capture_whole(found->second, stamp, content);
+  if (bridge_.has_splice(found->second, {stamp, stamp + audio->samples_per_packet})) {
+    ++lost_packets_;
+    return false;
+  }
+  if (is_captured) {
     for (const std::size_t input : found->second) {
       if (!has_begun_[input]) has_begun_[input] = true;
     }
@@ -306,6 +320,24 @@ void SoundCard::report_delays() {
       fits ? "" : "; that leaves no time to play, so shorten its period or lengthen the latency");
 }
 
+void SoundCard::report_trouble() {
+  const std::uint64_t late = lost_packets_.exchange(0);
+  const bool has_stopped = has_lacked_port_.exchange(false) || bridge_.is_overdue(machine_now() - kStopped);
+  input_trouble_ = has_lacked_input_.exchange(false) ? "its sound card lacks an input that a stream is taken from" : "";
+  if (late > 0 && has_stopped) input_trouble_ = "its sound server has stalled or gone";
+  if (late > 0) spdlog::warn("{} was late with {} packets, which were not sent", driver_->name(), late);
+
+  card_trouble_ = late > 0 && !has_stopped ? "It was late with some packets, which were not sent" : "";
+  if (const std::optional<double> rate = bridge_.wrong_rate()) {
+    card_trouble_ = fmt::format("It runs at {:.1f} kHz and not at {:.1f}, so it is silenced", *rate / 1000,
+                                bridge_.card_rate() / 1000);
+  }
+  if (link_.is_freewheeling) card_trouble_ = "Its JACK server is freewheeling, so it is silenced";
+  if (const bool is_refused = link_.is_refused(); std::exchange(refusal_told_, is_refused) != is_refused)
+    is_refused ? spdlog::error("the sound card is of no use. {}", card_trouble_)
+               : spdlog::info("the sound card runs at its rate again");
+}
+
 void SoundCard::report() {
   report_delays();
   spdlog::debug("show time runs {:.1f} ppm faster than the sound card", bridge_.drift_ppm());
@@ -319,11 +351,7 @@ void SoundCard::report() {
     if (reports_until_exact_ > 0 && --reports_until_exact_ == 0)
       spdlog::warn("the sound card does not keep to show time at 48 kHz, so it is resampled; check its word clock");
   }
-  input_trouble_ = has_lacked_input_.exchange(false) ? "its sound card lacks an input that a stream is taken from" : "";
-  if (lost_packets_ > 0) {
-    input_trouble_ = "its sound server has stalled or gone";
-    spdlog::warn("{} was late with {} packets, which were not sent", driver_->name(), lost_packets_.exchange(0));
-  }
+  report_trouble();
   if (const std::uint64_t jumps = bridge_.jumps(); std::exchange(jumps_told_, jumps) != jumps) {
     spdlog::warn("the sound card lost time, and has jumped back into step");
   }

@@ -57,6 +57,9 @@ class SoundCard {
   /// What was wrong with its inputs between the last two calls of report(). Empty if nothing was.
   std::string_view input_trouble() const { return input_trouble_; }
 
+  /// The same for its pace.
+  std::string_view card_trouble() const { return card_trouble_; }
+
   control::SoundSystem sound_system() const { return {input_wait_, output_lead_}; }
   Duration capture_delay(const Feeds& feeds, const media::Stream& stream) const;
 
@@ -103,6 +106,7 @@ class SoundCard {
   void run_driver(WantedPorts wanted, const std::stop_token& stop);
   void write(std::span<const media::RouteGroup::Member> routes, const media::Block& block, std::size_t stride);
   void report_delays();
+  void report_trouble();
   Duration input_wait(std::size_t input) const { return bridge_.input_wait(input) + usual_callback_.load(); }
 
   CardLink link_;
@@ -124,7 +128,10 @@ class SoundCard {
   std::atomic<int> reports_with_time_ = 0;                                ///< since the ports were last assigned
   std::atomic<std::uint64_t> lost_packets_ = 0;
   std::atomic<bool> has_lacked_input_ = false;
+  std::atomic<bool> has_lacked_port_ = false;
   std::string_view input_trouble_;
+  std::string card_trouble_;
+  bool refusal_told_ = false;
   std::uint64_t jumps_told_ = 0;
   bool exact_told_ = false;
   int reports_until_exact_ = 0;  ///< left for a card on word clock to prove it
