@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <span>
 
 namespace corvane::media {
@@ -19,19 +20,36 @@ class ArrivalFit {
   /// No rate is estimated from fewer.
   static constexpr std::size_t kFewestPoints = 5;
 
-  void add(Point point);
+  /// By least squares, which a sawtooth misleads less than it does the line under the points.
+  static double slope_of(std::span<const Point> points);
 
-  void clear() {
+  /// The sender sends `burst` seconds of sound at a time. If it does so whenever a timer wakes it, its lag is a sawtooth
+  /// of up to that height, whose ramps say nothing of its clock.
+  void add(Point point, double burst);
+
+  /// A sender on a timer is taken to have the `former_rate`, until the points rule that out.
+  void clear(double former_rate) {
     count_ = 0;
-    rate_ = 0;
+    rate_ = tooth_ = 0;
+    proved_rate_ = former_rate;
+    last_.reset();
     line_ = {};
   }
 
   /// The lag has stepped to that of `point`, and the rate is as it was.
-  void step_to(Point point) {
+  void step_to(Point point, double burst) {
     count_ = 0;
-    add(point);
+    add(point, burst);
   }
+
+  /// The clock has been seen to change, by points that were not added.
+  void set_rate(double rate) { rate_ = proved_rate_ = rate; }
+
+  /// How far apart the timer of a sender of such bursts can put two lags.
+  static double tooth_of(double burst) { return 1.1 * burst + 200e-6; }
+
+  /// The same for this sender. Zero unless it may be on a timer.
+  double tooth() const { return tooth_; }
 
   bool is_empty() const { return count_ == 0; }
 
@@ -57,6 +75,10 @@ class ArrivalFit {
 
   std::span<const Point> newest(std::size_t count) const { return std::span(points_).subspan(count_ - count, count); }
   std::size_t points_before_step(Point next) const;
+  bool is_return(Point next, double burst) const;
+  void follow_line(Point last);
+  void follow_sawtooth(Point last);
+  double spread_about(double rate);
   void forget_former_rate();
   void drop(std::size_t oldest);
   Line fit(std::span<const Point> points);
@@ -68,6 +90,14 @@ class ArrivalFit {
   double tolerance_ = 0;  ///< how far from `line_` a point may be, if neither the clock nor the path has changed
   Point at_;
   double rate_ = 0;
+
+  // Of a sender that may be on a timer.
+  double tooth_ = 0;
+  std::optional<Point> last_;
+  double timer_seen_at_ = 0;
+  double proved_rate_ = 0;         ///< by more than a tooth. Until then the sender is taken to be near 48 kHz
+  bool may_be_a_ramp_ = false;     ///< the line's slope, which is far from that
+  double above_the_troughs_ = 0;  ///< the lag that was first seen, which it keeps
   std::array<Point, kMostPoints> hull_{};
   std::array<double, kMostPoints> sorted_{};
 };

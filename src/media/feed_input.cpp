@@ -1,17 +1,19 @@
 #include "media/feed_input.hpp"
 
+#include <xxhash.h>
+
 #include "wire/rtp.hpp"
 
 namespace corvane::media {
 namespace {
 
-/// Packets whose sequence numbers are further apart say nothing of each other.
-constexpr std::uint16_t kMostMissed = 100;
-
 constexpr Duration kMisfitLasts = 500ms;
 
 /// Beyond the buffer. A packet that is later still, and was overtaken, is taken for a replay.
 constexpr Duration kMostOvertaken = 100ms;
+
+/// That no packet has. The standby places packets by their timestamps, so it keeps none of a sender that rounds them.
+constexpr std::size_t kNoLength = SIZE_MAX;
 
 }  // namespace
 
@@ -63,8 +65,12 @@ bool FeedInput::take(Leg leg, const wire::Datagram& datagram, LocalTime arrived,
   const std::optional<Packet> packet = open(leg, datagram);
   if (!packet) return false;
   if (!clock.is_set() || !settings_.recalled) return true;
-  const FeedReplays::Packet numbers{packet->source.ssrc, packet->sequence, packet->timestamp, packet->frames,
-                                    clock.show_time_of(arrived)};
+  FeedReplays::Packet numbers{packet->source.ssrc,
+                              packet->sequence,
+                              numbering_.likely_place(packet->timestamp),
+                              packet->frames,
+                              clock.show_time_of(arrived),
+                              {packet->timestamp, XXH3_64bits(packet->payload.data(), packet->payload.size())}};
   if (replays_.is_replayed(numbers, tracker_.longest_wait() + kMostOvertaken)) {
     replay_heard_ = clock.now();
     return false;
@@ -82,21 +88,28 @@ bool FeedInput::take(Leg leg, const wire::Datagram& datagram, LocalTime arrived,
     return false;
   }
   if (verdict == FeedBinder::Verdict::taken_from_new_sender) end_run();
-  if (bears_out_format(leg, *packet)) {
+  const bool was_rounding = numbering_.is_rounding();
+  const auto [place, spoilt] =
+      numbering_.judge(leg, {packet->source, packet->sequence, packet->timestamp, packet->frames});
+  // The packets before were timed by their rounded timestamps.
+  if (numbering_.is_rounding() && !was_rounding && !tracker_.is_playing()) end_run();
+  if (place) {
     arrivals_[leg] = arrived;
+    numbers.timestamp = *place;
     keep(leg, *packet, numbers);
   } else {
     misfit_heard_ = clock.now();
     kept.source.set(0);
   }
+  buffer_.erase({tracker_.run(), spoilt.first}, spoilt.frames);
   return true;
 }
 
 void FeedInput::keep(Leg leg, const Packet& packet, const FeedReplays::Packet& numbers) {
   const bool may_lead = binder_.may_lead(leg);
-  if (may_lead && replays_.has_gone_back(leg, numbers)) end_run();
+  if (may_lead && replays_.has_gone_back(leg, numbers, numbering_.is_rounding() ? FeedNumbering::kMostError : 0)) end_run();
   const std::uint32_t run = tracker_.run();
-  const bool is_kept = tracker_.hear(leg, packet.timestamp, packet.frames, numbers.arrived, may_lead);
+  const bool is_kept = tracker_.hear(leg, numbers.timestamp, packet.frames, numbers.arrived, may_lead);
   if (tracker_.run() != run) {
     kept_[port_of(other(leg))].source.set(0);
     replays_.begin_run();
@@ -104,24 +117,11 @@ void FeedInput::keep(Leg leg, const Packet& packet, const FeedReplays::Packet& n
   Kept& kept = kept_[port_of(leg)];
   if (is_kept) {
     replays_.note_kept(leg, numbers);
-    kept.place.set({tracker_.run(), packet.timestamp});
-    kept.frames.set(packet.frames);
+    kept.place.set({tracker_.run(), numbers.timestamp});
+    kept.frames.set(numbering_.is_exact() ? packet.frames : kNoLength);
     buffer_.write(kept.place.get(), packet.payload);
   }
   kept.source.set(is_kept ? key_of(packet.source) : 0);
-}
-
-/// A packet must last until the next one's timestamp. Other channels or bits than the SDP's would be loud noise.
-bool FeedInput::bears_out_format(Leg leg, const Packet& packet) {
-  const std::optional<Packet> last = std::exchange(last_[leg], packet);
-  bool& is_right = has_right_format_[leg];
-  if (!last || last->source != packet.source) return is_right = false;
-  const auto steps = static_cast<std::uint16_t>(packet.sequence - last->sequence);
-  if (steps == 0 || steps > kMostMissed) return is_right;
-  if (packet.timestamp - last->timestamp == steps * last->frames) return is_right = true;
-  if (steps > 1) return is_right;
-  if (is_right) buffer_.erase({tracker_.run(), last->timestamp}, last->frames);
-  return is_right = false;
 }
 
 void FeedInput::take_as_standby(Leg leg, const wire::Datagram& datagram) {

@@ -4,6 +4,7 @@
 #include "base/published.hpp"
 #include "media/cadence.hpp"
 #include "media/feed_binding.hpp"
+#include "media/feed_numbering.hpp"
 #include "media/feed_replays.hpp"
 #include "media/feed_tracker.hpp"
 #include "media/media_clock.hpp"
@@ -87,7 +88,6 @@ class FeedInput {
   void follow(const FeedSettings& settings, ShowTime now);
   void keep(Leg leg, const Packet& packet, const FeedReplays::Packet& numbers);
   void end_run();
-  bool bears_out_format(Leg leg, const Packet& packet);
   static std::uint64_t key_of(SourceFilter::Source source) {
     return std::uint64_t{source.address.bits} << 32 | source.ssrc;
   }
@@ -106,8 +106,7 @@ class FeedInput {
   FeedBinder binder_;
   FeedReplays replays_;
   SourceFilter::Arrivals arrivals_;
-  PerLeg<std::optional<Packet>> last_;  ///< their payloads are gone
-  PerLeg<bool> has_right_format_{};
+  FeedNumbering numbering_;
   std::optional<ShowTime> misfit_heard_;
   std::optional<ShowTime> replay_heard_;
 };

@@ -8,7 +8,7 @@
 namespace corvane::media {
 namespace {
 
-/// A sender that begins again with the very same numbers is silent until it has passed them, or for this long.
+/// A sender that begins again with the very same packets is silent until it has passed them, or for this long.
 constexpr Duration kOldestReplay = 6s;
 
 constexpr std::int64_t kSparePackets = 8;
@@ -36,19 +36,30 @@ bool FeedReplays::Run::is_replayed(Leg leg, const Packet& packet, Duration least
   return age > samples_in(least_age) && age < samples_in(kOldestReplay) && is_older(leg, packet);
 }
 
+bool FeedReplays::has_new_sound(const Packet& packet) const {
+  const auto& [later, earlier] = sounds_[packet.sequence % sounds_.size()];
+  return later.digest != 0 && later.timestamp == packet.sound.timestamp && packet.sound != later &&
+         packet.sound != earlier;
+}
+
 bool FeedReplays::is_replayed(const Packet& packet, Duration most_late) const {
-  return std::ranges::any_of(kLegs, [&](Leg leg) {
+  return !has_new_sound(packet) && std::ranges::any_of(kLegs, [&](Leg leg) {
     return run_.is_replayed(leg, packet, most_late) || former_.is_replayed(leg, packet, 0ns);
   });
 }
 
-bool FeedReplays::has_gone_back(Leg leg, const Packet& packet) const {
-  return run_.newest[leg] && behind(*run_.newest[leg], packet) > 0 && !run_.is_older(leg, packet);
+bool FeedReplays::has_gone_back(Leg leg, const Packet& packet, std::int64_t doubt) const {
+  return run_.newest[leg] && behind(*run_.newest[leg], packet) > doubt &&
+         (!run_.is_older(leg, packet) || has_new_sound(packet));
 }
 
 void FeedReplays::begin_run() { former_ = std::exchange(run_, {}); }
 
 void FeedReplays::note_kept(Leg leg, const Packet& packet) {
+  // The sender has begun again with the numbers of the run before, so those no longer tell a replay.
+  if (has_new_sound(packet)) former_ = {};
+  if (auto& [later, earlier] = sounds_[packet.sequence % sounds_.size()]; later != packet.sound)
+    earlier = std::exchange(later, packet.sound);
   run_.fewest_frames = std::min(run_.fewest_frames, packet.frames);
   run_.most_frames = std::max(run_.most_frames, packet.frames);
   std::optional<Packet>& newest = run_.newest[leg];

@@ -31,6 +31,10 @@ constexpr double kCatchingUp = 5e-3;
 constexpr int kWindowsLate = 10;
 constexpr int kWindowsTooLate = 3;  // if it is too late to play
 
+/// Lags that rise by so many times their spread about a line are a rate, and not a few slips.
+constexpr double kStraight = 4;
+constexpr std::array<std::size_t, 7> kWindowsOfARamp{600, 300, 100, 50, 25, 10, 5};
+
 /// A jump back leaves a gap of its own length, so that nothing plays twice. To time a new run is quicker than this.
 constexpr double kLongestJumpBack = 0.5;
 
@@ -67,6 +71,7 @@ bool FeedTracker::hear(Leg leg, std::uint32_t timestamp, std::size_t frames, Sho
   last_kept_ = std::max(last_kept_, arrived);
   slowest_ = std::max(slowest_, time - static_cast<double>(first) / kRate);
   LegState& own = legs_[leg];
+  own.slowest = std::max(own.slowest, time - static_cast<double>(first) / kRate - usual_lag_);
   if (!own.quickest || lag < own.quickest->lag) own.quickest = {time, lag};
 
   // A packet that was overtaken makes good the hole that it left.
@@ -88,7 +93,9 @@ void FeedTracker::begin_run(std::uint32_t timestamp, ShowTime arrived) {
   usual_lag_ = slowest_ = 0;
   legs_ = {};
   windows_early_ = windows_late_ = 0;
-  fit_.clear();
+  bursts_.fill(seconds(FeedBuffer::kMostLate));
+  history_.clear();
+  fit_.clear(std::exchange(wrong_rate_, 0));
   buffered_.reset();
 }
 
@@ -106,18 +113,22 @@ void FeedTracker::end_window() {
   const Leg quickest = is_red ? Leg::red : Leg::blue;
   std::shift_right(spreads_.begin(), spreads_.end(), 1);
   spreads_.front() = slowest_ - legs_[quickest].quickest->lag;
+  std::shift_right(bursts_.begin(), bursts_.end(), 1);
+  bursts_.front() = legs_[quickest].slowest + usual_lag_ - legs_[quickest].quickest->lag;
 
   if (buffered_) {
     follow_clock(quickest);
-    is_run_over_ |= fit_.is_rate_beyond(kMostRateError);
+    if (fit_.is_rate_beyond(kMostRateError)) wrong_rate_ = fit_.rate();
+    is_run_over_ |= wrong_rate_ != 0;
   } else {
-    fit_.add(point_of_window());
+    fit_.add(point_of_window(), burst());
     usual_lag_ = legs_[quickest].quickest->lag;
   }
 
   slowest_ = usual_lag_ - seconds(FeedBuffer::kMostEarly);
   for (const Leg leg : kLegs) {
     legs_[leg].quickest.reset();
+    legs_[leg].slowest = LegState{}.slowest;
     legs_[leg].missed_lately *= kFading;
   }
 }
@@ -125,24 +136,49 @@ void FeedTracker::end_window() {
 /// A window that is far from the estimate says nothing of the clock. Several in a row are a step of the lag.
 void FeedTracker::follow_clock(Leg quickest) {
   const double lag = legs_[quickest].quickest->lag;
+  if (history_.size() == history_.capacity()) history_.erase(history_.begin());
+  history_.push_back(*legs_[quickest].quickest);
   double late = lag - usual_lag_;
-  windows_early_ = late < -kMostEarlySeconds ? windows_early_ + 1 : 0;
+  windows_early_ = late < -kMostEarlySeconds - fit_.tooth() ? windows_early_ + 1 : 0;
   // A leg whose longer path fits in the buffer is not late.
   if (late <= seconds(*buffered_)) late -= std::max(legs_[quickest].extra_lag, 0.0);
+  late -= fit_.tooth();
   windows_late_ = late <= kStalled || late < latest_ - kCatchingUp ? 0 : windows_late_ + 1;
   latest_ = windows_late_ == 0 ? late : std::max(latest_, late);
   const bool is_too_late = lag > read_lag_ + room_;
-  if (windows_early_ >= kWindowsEarly || windows_late_ >= (is_too_late ? kWindowsTooLate : kWindowsLate)) {
+  if (windows_late_ >= kWindowsTooLate && has_slowed(is_too_late)) {
+    follow_step(quickest, is_too_late);
+  } else if (windows_early_ >= kWindowsEarly || windows_late_ >= (is_too_late ? kWindowsTooLate : kWindowsLate)) {
     follow_step(quickest, windows_early_ > 0 || is_too_late);
   } else if (windows_early_ == 0 && late <= kStalled) {
-    fit_.add(point_of_window());
+    fit_.add(point_of_window(), burst());
   }
+}
+
+/// A clock that has become slower makes each window later than the last, and no step of the lag mends that. True once
+/// the fit has its new rate.
+bool FeedTracker::has_slowed(bool is_too_late) {
+  for (const std::size_t count : kWindowsOfARamp) {
+    if (count > history_.size() || (count < kWindowsLate && !is_too_late)) continue;
+    const std::span points = std::span(history_.data(), history_.size()).last(count);
+    const double slope = ArrivalFit::slope_of(points);
+    const auto residual = [&](ArrivalFit::Point it) { return it.lag - slope * it.time; };
+    const auto [least, most] = std::ranges::minmax(points, {}, residual);
+    const double spread = residual(most) - residual(least);
+    const double span = points.back().time - points.front().time;
+    const double tooth = fit_.tooth() + kStalled / 2;
+    if ((slope - fit_.rate()) * span <= (spread <= tooth ? tooth + spread : kStraight * spread)) continue;
+    fit_.set_rate(slope);
+    if (slope - spread / span > kMostRateError) wrong_rate_ = slope;
+    return true;
+  }
+  return false;
 }
 
 /// Unless it must jump, the servo glides to the new lag, and until then the show's latency holds what is late.
 void FeedTracker::follow_step(Leg quickest, bool must_jump) {
   legs_[other(quickest)].extra_lag -= std::exchange(legs_[quickest].extra_lag, 0);
-  fit_.step_to(*legs_[quickest].quickest);
+  fit_.step_to(*legs_[quickest].quickest, burst());
   windows_early_ = windows_late_ = 0;
   latest_ = 0;
   if (must_jump) jump();
@@ -177,7 +213,9 @@ ArrivalFit::Point FeedTracker::point_of_window() {
 Duration FeedTracker::choose_buffer() const {
   std::array spreads = spreads_;
   std::ranges::sort(spreads);
-  const Duration needed = from_seconds(1.5 * spreads[spreads.size() / 2]) + kShortestFeedBuffer;
+  // A timer's sawtooth may have been seen only near its trough.
+  const double spread = spreads[spreads.size() / 2];
+  const Duration needed = from_seconds(std::max(1.5 * spread, spread + fit_.tooth())) + kShortestFeedBuffer;
   Duration buffered = range_.least;
   while (buffered < needed && 2 * buffered <= range_.most) buffered *= 2;
   return buffered;

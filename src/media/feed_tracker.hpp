@@ -1,6 +1,8 @@
 // Follows the clock of a feed's sender by the arrivals of its packets, and plans where the feed is read.
 #pragma once
 
+#include <algorithm>
+#include <boost/container/static_vector.hpp>
 #include <optional>
 
 #include "base/ids.hpp"
@@ -34,7 +36,10 @@ class FeedTracker {
   bool hear(Leg leg, std::uint32_t timestamp, std::size_t frames, ShowTime arrived, bool may_lead);
 
   /// The next packet begins a new one, which is timed afresh.
-  void end_run() { is_run_over_ = true; }
+  void end_run() {
+    is_run_over_ = true;
+    wrong_rate_ = 0;
+  }
 
   /// Whether advance() is due. It must come before any packet is made at `now`.
   bool has_window_ended(ShowTime now) const { return sample_at(now).n / FeedBuffer::kSegmentSamples > window_; }
@@ -44,6 +49,8 @@ class FeedTracker {
 
   /// No packet that is later can be of use.
   Duration longest_wait() const { return buffered_.value_or(range_.most); }
+
+  bool is_playing() const { return buffered_.has_value(); }
 
   /// Zero until the first packet.
   std::uint32_t run() const { return run_; }
@@ -58,6 +65,7 @@ class FeedTracker {
   /// Lags and times are in seconds, as for the ArrivalFit. They count from the first packet of the run.
   struct LegState {
     std::optional<ArrivalFit::Point> quickest;  ///< in this window
+    double slowest = -1;  ///< in this window, the greatest lag of a packet's first sample, less `usual_lag_`
     double extra_lag = 0;                       ///< that its path has, beside the one that the run began with
     int windows_apart = 0;                      ///< in a row, from the other leg in spite of that
     std::optional<ShowTime> heard;
@@ -68,6 +76,8 @@ class FeedTracker {
   void begin_run(std::uint32_t timestamp, ShowTime arrived);
   void end_window();
   void follow_clock(Leg quickest);
+  bool has_slowed(bool is_too_late);
+  double burst() const { return std::ranges::min(bursts_); }
   void follow_step(Leg quickest, bool must_jump);
   ArrivalFit::Point point_of_window();
   Duration choose_buffer() const;
@@ -84,6 +94,7 @@ class FeedTracker {
   SampleTime origin_;  ///< when the first packet came
   ShowTime last_kept_;
   bool is_run_over_ = true;
+  double wrong_rate_ = 0;  ///< that has ended the run, if one has
   double room_ = 0;
   double usual_lag_ = 0;  ///< as estimated or, until it plays, that of the last window
   double read_lag_ = 0;   ///< at which it is read: its buffer more, once the servo has got there
@@ -92,6 +103,8 @@ class FeedTracker {
   std::int64_t window_ = 0;  ///< they are numbered as the segments are
   double slowest_ = 0;       ///< in this window, the greatest lag of a packet's first sample
   std::array<double, ArrivalFit::kFewestPoints> spreads_{};  ///< of the lags in each of the last windows
+  std::array<double, ArrivalFit::kFewestPoints> bursts_{};   ///< the same on the quickest leg alone
+  boost::container::static_vector<ArrivalFit::Point, 600> history_;  ///< each window's quickest, through any steps
   int windows_early_ = 0;
   int windows_late_ = 0;  ///< in a row, without catching up
   double latest_ = 0;     ///< the most by which one of those was late

@@ -187,10 +187,8 @@ bool SoundCard::capture(const Feeds& feeds, const media::Stream& stream, media::
     if (has_waited) {
       has_lacked_port_ = true;
       ++lost_packets_;
-      return false;
     }
-    std::ranges::fill(content, 0);
-    return true;
+    return false;
   }
   const auto lacking =
       std::ranges::count_if(found->second, [&](std::size_t it) { return link_.lacks_input[it].load(); });
@@ -212,8 +210,8 @@ bool SoundCard::capture(const Feeds& feeds, const media::Stream& stream, media::
   bool is_whole = std::ranges::none_of(found->second, [&](std::size_t input) {
     return has_begun_[input] && bridge_.is_short_of(input, stamp + audio->samples_per_packet);
   });
+  bool is_expected = has_waited;
   for (std::size_t at = 0; at < content.size(); ++stamp.n) {
-    bool is_expected = has_waited;
     bool has_come = false;
     for (const std::size_t input : found->second) {
       const std::optional<std::int32_t> level = bridge_.captured(input, stamp);
@@ -223,9 +221,9 @@ bool SoundCard::capture(const Feeds& feeds, const media::Stream& stream, media::
       store_be<std::uint32_t, kSampleBytes>(&content[at], static_cast<std::uint32_t>(level.value_or(0)));
       at += kSampleBytes;
     }
-    is_whole = is_whole && (has_come || !is_expected);
+    is_whole = is_whole && has_come;
   }
-  if (!is_whole) ++lost_packets_;
+  if (!is_whole && is_expected) ++lost_packets_;
   return is_whole;
 }
 

@@ -46,7 +46,7 @@ class SoundCard {
   /// The ports are silent until the device's clock has been set.
   void set_time(recording::WordClock::Tick tick);
 
-  /// Leaves a picture or a file as it is. A channel is silent until its port has been made. Safe in real time.
+  /// Leaves a picture or a file as it is. A stream is not sent until its ports have been made. Safe in real time.
   /// False if the card gave no channel some sample of the packet, or has stopped short of its end on any.
   /// Also if it lacks all of the stream's inputs. If it has some, those are sent.
   bool capture(const Feeds& feeds, const media::Stream& stream, media::PacketNumber packet, MutableBytes content);

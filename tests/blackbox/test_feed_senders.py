@@ -188,7 +188,6 @@ def test_a_box_that_has_lost_its_disk_does_not_play_a_stranger_for_a_sender_that
 
 
 @at_paces("deadlines")
-@pytest.mark.xfail(strict=True, raises=StillOpen, reason="a replay is told by its numbers, and not by its sound")
 def test_a_sender_that_begins_again_with_the_same_numbers_and_new_sound_is_only_timed_again(hall):
     stage = Stage(hall)
     stage.add()
@@ -201,8 +200,7 @@ def test_a_sender_that_begins_again_with_the_same_numbers_and_new_sound_is_only_
         stage.plant.guest.start(*counts_from_7, OTHER)
         hall.pace.sleep(2)
         assert TRUCK in stage.levels()
-        if OTHER not in stage.levels():
-            raise StillOpen
+        assert OTHER in stage.levels()
 
 
 @at_paces("deadlines")

@@ -19,6 +19,12 @@ struct FarSender {
   double ppm = 40;
   int samples_per_packet = 48;
   int packets_in_burst = 1;
+  Duration timer{};  ///< if it sends what is ready only when this wakes it
+  Duration timer_phase{};
+  int last_packet_short_by = 0;  ///< samples, in each burst
+  int rounding = 1;              ///< samples, to which the timestamp of a burst is rounded
+  double timestamps_ppm = 0;     ///< against its samples
+  int sound_offset = 0;          ///< samples
   int channels = 2;  ///< the SDP says 2
   std::uint32_t ssrc = 7;
   std::uint32_t first_timestamp = 0xffff'0000;
@@ -126,11 +132,15 @@ class FeedBench final : QuietPlatform, media::ReceiverActions {
 
   void send_burst() {
     const double rate = media::kSampleRate * (1 + far.ppm * 1e-6);
-    const double length = far.samples_per_packet * far.packets_in_burst / rate;
+    const double length = (far.samples_per_packet * far.packets_in_burst - far.last_packet_short_by) / rate;
     exact_ += length;
     sent_until_ = kNoon + from_seconds(exact_);
-    leaves_ = std::max(leaves_ + 1us, sent_until_ + far.jitter(random_));
-    for (int each = 0; each < far.packets_in_burst; ++each, ++sequence_, sample_ += far.samples_per_packet) {
+    const Duration to_wake = far.timer > 0ns ? far.timer - (sent_until_ - kNoon + far.timer_phase) % far.timer : 0ns;
+    leaves_ = std::max(leaves_ + far.packets_in_burst * 1us, sent_until_ + to_wake + far.jitter(random_));
+    const double stamped = static_cast<double>(sample_) * (1 + far.timestamps_ppm * 1e-6);
+    stamp_error_ = std::llround(stamped / far.rounding) * far.rounding - sample_;
+    for (int each = 0; each < far.packets_in_burst; ++each, ++sequence_, sample_ += frames_) {
+      frames_ = far.samples_per_packet - (each + 1 == far.packets_in_burst ? far.last_packet_short_by : 0);
       for (const Leg leg : kLegs) {
         if (far.is_on && !random_.chance(far.loss[leg]))
           in_flight_.push({leaves_ + far.path[leg] + each * 1us, leg, packet()});
@@ -138,19 +148,19 @@ class FeedBench final : QuietPlatform, media::ReceiverActions {
       }
     }
     positions_[sent_until_] = sample_;
-    if (positions_.size() > 2000) positions_.erase(positions_.begin());
+    if (positions_.size() > 4000) positions_.erase(positions_.begin());
   }
 
   std::vector<std::uint8_t> packet() const {
     std::vector<std::uint8_t> bytes(wire::kMaxDatagramPayload);
-    const auto timestamp = static_cast<std::uint32_t>(far.first_timestamp + sample_ + far.renumbering.count() * 48);
+    const auto timestamp = static_cast<std::uint32_t>(far.first_timestamp + sample_ + stamp_error_ + far.renumbering.count() * 48);
     MutableBytes rest = wire::write_rtp({false, 96, sequence_, timestamp, far.ssrc}, bytes);
     if (wire::RtpElements elements; far.renumbering != 0ms) {
       wire::add_renumbering(far.renumbering, {}, elements);
       rest = elements.write(bytes);
     }
-    for (int each = 0; each < far.samples_per_packet * far.channels; ++each, rest = rest.subspan(3)) {
-      const std::int64_t sample = (sample_ + each / far.channels) % media::kSampleRate;
+    for (int each = 0; each < frames_ * far.channels; ++each, rest = rest.subspan(3)) {
+      const std::int64_t sample = (sample_ + far.sound_offset + each / far.channels) % media::kSampleRate;
       const double level = each % far.channels == 0 ? 0.9 * std::sin(kRadians * static_cast<double>(sample)) : 0;
       store_be<std::int64_t, 3>(rest.data(), std::llround(level * 0x1p23));
     }
@@ -264,6 +274,8 @@ class FeedBench final : QuietPlatform, media::ReceiverActions {
   LocalTime leaves_ = kNoon;
   std::uint16_t sequence_ = 65'000;
   std::int64_t sample_ = 0;
+  std::int64_t stamp_error_ = 0;
+  int frames_ = 0;  ///< in the packet that is being sent
   std::map<LocalTime, std::int64_t> positions_;
   std::priority_queue<Arrival> in_flight_;
   std::array<std::vector<Arrival>, 2> waiting_;
