@@ -126,7 +126,8 @@ void ArrivalFit::follow_sawtooth(Point last) {
   }
 
   double trough = std::numeric_limits<double>::max();
-  for (const Point point : newest(count_).first(count_ - 1)) trough = std::min(trough, point.lag + rate * (last.time - point.time));
+  for (const Point point : newest(count_).first(count_ - 1))
+    trough = std::min(trough, point.lag + rate * (last.time - point.time));
   const bool is_new_trough = last.lag < trough - tooth_ / 4 || last.time - points_.front().time < kTroughsFound;
   trough = std::min(trough, last.lag);
   const double expected = lag_at(last.time);
@@ -147,12 +148,14 @@ double ArrivalFit::spread_about(double rate) {
 }
 
 bool ArrivalFit::is_rate_within(double most) const {
-  return !may_be_a_ramp_ && (tooth_ == 0 || std::abs(proved_rate_) <= most) && std::abs(line_.slope) + line_.slope_error <= most;
+  return !may_be_a_ramp_ && (tooth_ == 0 || std::abs(proved_rate_) <= most) &&
+         std::abs(line_.slope) + line_.slope_error <= most;
 }
 
 bool ArrivalFit::is_rate_beyond(double most) const {
   if (tooth_ > 0 && std::abs(proved_rate_) <= most) return false;
-  return std::abs(line_.slope) - line_.slope_error > most || (tooth_ > 0 && std::abs(proved_rate_) > kBeyondDoubt * most);
+  return std::abs(line_.slope) - line_.slope_error > most ||
+         (tooth_ > 0 && std::abs(proved_rate_) > kBeyondDoubt * most);
 }
 
 std::size_t ArrivalFit::points_before_step(Point next) const {

@@ -23,8 +23,8 @@ class ArrivalFit {
   /// By least squares, which a sawtooth misleads less than it does the line under the points.
   static double slope_of(std::span<const Point> points);
 
-  /// The sender sends `burst` seconds of sound at a time. If it does so whenever a timer wakes it, its lag is a sawtooth
-  /// of up to that height, whose ramps say nothing of its clock.
+  /// The sender sends `burst` seconds of sound at a time. If it does so whenever a timer wakes it, its lag is a
+  /// sawtooth of up to that height, whose ramps say nothing of its clock.
   void add(Point point, double burst);
 
   /// A sender on a timer is taken to have the `former_rate`, until the points rule that out.
@@ -95,8 +95,8 @@ class ArrivalFit {
   double tooth_ = 0;
   std::optional<Point> last_;
   double timer_seen_at_ = 0;
-  double proved_rate_ = 0;         ///< by more than a tooth. Until then the sender is taken to be near 48 kHz
-  bool may_be_a_ramp_ = false;     ///< the line's slope, which is far from that
+  double proved_rate_ = 0;        ///< by more than a tooth. Until then the sender is taken to be near 48 kHz
+  bool may_be_a_ramp_ = false;    ///< the line's slope, which is far from that
   double above_the_troughs_ = 0;  ///< the lag that was first seen, which it keeps
   std::array<Point, kMostPoints> hull_{};
   std::array<double, kMostPoints> sorted_{};

@@ -107,7 +107,8 @@ bool FeedInput::take(Leg leg, const wire::Datagram& datagram, LocalTime arrived,
 
 void FeedInput::keep(Leg leg, const Packet& packet, const FeedReplays::Packet& numbers) {
   const bool may_lead = binder_.may_lead(leg);
-  if (may_lead && replays_.has_gone_back(leg, numbers, numbering_.is_rounding() ? FeedNumbering::kMostError : 0)) end_run();
+  if (may_lead && replays_.has_gone_back(leg, numbers, numbering_.is_rounding() ? FeedNumbering::kMostError : 0))
+    end_run();
   const std::uint32_t run = tracker_.run();
   const bool is_kept = tracker_.hear(leg, numbers.timestamp, packet.frames, numbers.arrived, may_lead);
   if (tracker_.run() != run) {

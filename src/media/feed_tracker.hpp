@@ -65,9 +65,9 @@ class FeedTracker {
   /// Lags and times are in seconds, as for the ArrivalFit. They count from the first packet of the run.
   struct LegState {
     std::optional<ArrivalFit::Point> quickest;  ///< in this window
-    double slowest = -1;  ///< in this window, the greatest lag of a packet's first sample, less `usual_lag_`
-    double extra_lag = 0;                       ///< that its path has, beside the one that the run began with
-    int windows_apart = 0;                      ///< in a row, from the other leg in spite of that
+    double slowest = -1;    ///< in this window, the greatest lag of a packet's first sample, less `usual_lag_`
+    double extra_lag = 0;   ///< that its path has, beside the one that the run began with
+    int windows_apart = 0;  ///< in a row, from the other leg in spite of that
     std::optional<ShowTime> heard;
     std::int64_t end = 0;      ///< of its newest packet, in the run's samples
     double missed_lately = 0;  ///< samples that it lost or brought late. They fade
@@ -102,8 +102,8 @@ class FeedTracker {
 
   std::int64_t window_ = 0;  ///< they are numbered as the segments are
   double slowest_ = 0;       ///< in this window, the greatest lag of a packet's first sample
-  std::array<double, ArrivalFit::kFewestPoints> spreads_{};  ///< of the lags in each of the last windows
-  std::array<double, ArrivalFit::kFewestPoints> bursts_{};   ///< the same on the quickest leg alone
+  std::array<double, ArrivalFit::kFewestPoints> spreads_{};          ///< of the lags in each of the last windows
+  std::array<double, ArrivalFit::kFewestPoints> bursts_{};           ///< the same on the quickest leg alone
   boost::container::static_vector<ArrivalFit::Point, 600> history_;  ///< each window's quickest, through any steps
   int windows_early_ = 0;
   int windows_late_ = 0;  ///< in a row, without catching up

@@ -129,7 +129,9 @@ bool CardBridge::has_splice(std::span<const std::size_t> channels, media::Sample
   if (last_splice_ < span.from.n) return false;
   const auto after_start = [&](std::size_t channel) { return filled_[channel].spliced_at - span.from.n; };
   const auto is_near = [&](std::size_t it) { return std::abs(after_start(it)) < kLongestOverlap; };
-  const auto is_within = [&](std::size_t it) { return after_start(it) >= 0 && after_start(it) < span.until - span.from; };
+  const auto is_within = [&](std::size_t it) {
+    return after_start(it) >= 0 && after_start(it) < span.until - span.from;
+  };
   return std::ranges::all_of(channels, is_near) && std::ranges::any_of(channels, is_within);
 }
 

@@ -61,8 +61,8 @@ class CardBridge {
   /// From one thread, every few seconds for as long as nothing calls exchange().
   void drop_missed(media::SampleTime now);
 
-  /// Frames a second, if that is too far from the card's rate to be followed. Its inputs are then not delivered, and its
-  /// outputs are silent. From any thread.
+  /// Frames a second, if that is too far from the card's rate to be followed. Its inputs are then not delivered, and
+  /// its outputs are silent. From any thread.
   std::optional<double> wrong_rate() const {
     const double rate = wrong_rate_;
     return rate > 0 ? std::optional(rate) : std::nullopt;

@@ -53,9 +53,9 @@ struct CardLink {
   void process(TrueTime began, std::size_t frames, std::span<const float* const> in, std::span<float* const> out);
 
   CardBridge bridge{media::kSampleRate, 0, 0, 0};
-  std::atomic<Duration> show_ahead{};                         ///< of the crystal. Zero until the clock is set
+  std::atomic<Duration> show_ahead{};         ///< of the crystal. Zero until the clock is set
   std::atomic<bool> is_freewheeling = false;  ///< the server has left its card, and runs as fast as it can
-  WakeEvent wake;                                             ///< raised whenever a period's inputs can be captured
+  WakeEvent wake;                             ///< raised whenever a period's inputs can be captured
   std::atomic<Duration> quickest_callback = Duration::max();  ///< from a period's start until its inputs were ready
   std::array<std::atomic<bool>, CardBridge::kMostChannels> goes_nowhere{};        ///< outputs that the card lacks
   std::array<std::atomic<bool>, CardBridge::kMostChannels> lacks_input{};         ///< ports whose zeros are no sound

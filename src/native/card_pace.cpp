@@ -27,7 +27,7 @@ constexpr double kFarOut = 4;
 
 /// With less doubt of its rate, a card strays by well under a sample while the rest is found.
 constexpr double kKnownRate = 40e-6;
-constexpr double kMostStrayInAPeriod = 2e-6;  // seconds. A slip is judged over some 30 periods
+constexpr double kMostStrayInAPeriod = 2e-6;         // seconds. A slip is judged over some 30 periods
 constexpr std::size_t kMostReadingsUntilKnown = 64;  // on a host that is too busy for that
 
 /// Beyond the doubt, a card that drifts so much is not on word clock.

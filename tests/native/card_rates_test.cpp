@@ -107,7 +107,8 @@ class CountingCard {
   void send(Account& account) {
     const std::array<std::size_t, 1> input{};
     std::array<std::uint8_t, kPacket * media::kSampleBytes> content{};
-    for (; !bridge.is_short_of(0, numbered(sent_ + kPacket)) || static_cast<double>(sent_) < next_ - 9600; sent_ += kPacket) {
+    for (; !bridge.is_short_of(0, numbered(sent_ + kPacket)) || static_cast<double>(sent_) < next_ - 9600;
+         sent_ += kPacket) {
       if (!bridge.capture_whole(input, numbered(sent_), content) ||
           bridge.has_splice(input, {numbered(sent_), numbered(sent_ + kPacket)})) {
         ++account.packets_lost;

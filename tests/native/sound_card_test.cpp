@@ -91,6 +91,27 @@ TEST_F(ASoundCard, ThatStallsBetweenTwoChannelsSendsNoPacketWithOneOfThemSilent)
   EXPECT_FALSE(captures(15));
 }
 
+TEST_F(ASoundCard, SendsNothingThatItsCardHasNotGiven) {
+  Published<SoundCard::Feeds>& feeds = card->add_reader();
+  feeds.update();
+  std::array<std::uint8_t, 288> content{};
+  EXPECT_FALSE(card->capture(feeds.get(), show.streams[0].media, media::sample_at(kStart).n / 48, content));
+  media::Stream without_ports = show.streams[0].media;
+  ++without_ports.uid;
+  EXPECT_FALSE(card->capture(feeds.get(), without_ports, media::sample_at(kStart).n / 48, content));
+  card->report();
+  EXPECT_EQ(card->input_trouble(), "") << "a new port takes a moment to be made";
+}
+
+TEST_F(ASoundCard, AtAnotherRateIsNamedWithThatRateUntilItIsRight) {
+  ppm = (44'100.0 / 48'000 - 1) * 1e6;
+  run_seconds(2);
+  EXPECT_THAT(card->card_trouble(), testing::HasSubstr("52.2 kHz and not at 48.0"));
+  ppm = 0;
+  run_seconds(2);
+  EXPECT_EQ(card->card_trouble(), "");
+}
+
 TEST_F(ASoundCard, SendsTheInputsThatItHasAndNamesThoseThatItLacks) {
   Published<SoundCard::Feeds>& feeds = card->add_reader();
   feeds.update();

@@ -25,7 +25,7 @@ struct FarSender {
   int rounding = 1;              ///< samples, to which the timestamp of a burst is rounded
   double timestamps_ppm = 0;     ///< against its samples
   int sound_offset = 0;          ///< samples
-  int channels = 2;  ///< the SDP says 2
+  int channels = 2;              ///< the SDP says 2
   std::uint32_t ssrc = 7;
   std::uint32_t first_timestamp = 0xffff'0000;
   std::chrono::milliseconds renumbering{};
@@ -153,7 +153,8 @@ class FeedBench final : QuietPlatform, media::ReceiverActions {
 
   std::vector<std::uint8_t> packet() const {
     std::vector<std::uint8_t> bytes(wire::kMaxDatagramPayload);
-    const auto timestamp = static_cast<std::uint32_t>(far.first_timestamp + sample_ + stamp_error_ + far.renumbering.count() * 48);
+    const auto timestamp =
+        static_cast<std::uint32_t>(far.first_timestamp + sample_ + stamp_error_ + far.renumbering.count() * 48);
     MutableBytes rest = wire::write_rtp({false, 96, sequence_, timestamp, far.ssrc}, bytes);
     if (wire::RtpElements elements; far.renumbering != 0ms) {
       wire::add_renumbering(far.renumbering, {}, elements);

@@ -33,14 +33,16 @@ FarSender draw(std::uint64_t seed) {
   far.timestamps_ppm = one_of(random, {0.0, 0.0, 80.0, -80.0});
   // Such a sender shows no rounding for seconds, and its first step is a gap.
   if (far.rounding > 1 && burst_of(far) % 1ms == 0ns) far.timestamps_ppm = 0;
-  far.jitter = [mean = one_of(random, {20e-6, 150e-6})](Random& its) { return from_seconds(-mean * std::log(1 - its.uniform())); };
+  far.jitter = [mean = one_of(random, {20e-6, 150e-6})](Random& its) {
+    return from_seconds(-mean * std::log(1 - its.uniform()));
+  };
   far.path.blue = one_of<Duration>(random, {100us, 1500us});
   return far;
 }
 
 std::string describe(std::uint64_t seed, const FarSender& far) {
-  return fmt::format("seed {}: {} ppm, bursts of {:.3f} ms, timer {:.4f} ms, rounding {}, timestamps {} ppm", seed, far.ppm,
-                     milliseconds(burst_of(far)), milliseconds(far.timer), far.rounding, far.timestamps_ppm);
+  return fmt::format("seed {}: {} ppm, bursts of {:.3f} ms, timer {:.4f} ms, rounding {}, timestamps {} ppm", seed,
+                     far.ppm, milliseconds(burst_of(far)), milliseconds(far.timer), far.rounding, far.timestamps_ppm);
 }
 
 /// The most by which the pitch was off over a second, from then on.
@@ -49,7 +51,8 @@ double worst_pitch_ppm(const FeedBench& bench, Duration from = {}) {
   for (std::size_t each = 10; each < bench.blocks.size(); ++each) {
     const FeedBench::Block& before = bench.blocks[each - 10];
     const FeedBench::Block& after = bench.blocks[each];
-    if (before.at >= from) worst = std::max(worst, std::abs(after.delay - before.delay) / seconds(after.at - before.at));
+    if (before.at >= from)
+      worst = std::max(worst, std::abs(after.delay - before.delay) / seconds(after.at - before.at));
   }
   return worst * 1e6;
 }
@@ -76,7 +79,8 @@ TEST_P(SeededSenders, PlayWholeAtTheirTruePitchAndASteadyDelay) {
     EXPECT_LT(bench.worst_click, kClick);
     // A sender of single packets is followed up its first ramp.
     const bool sends_bursts = bench.far.packets_in_burst > 1;
-    EXPECT_LT(bench.delay_range_ms(), milliseconds(std::min(2 * bench.far.timer, burst_of(bench.far))) + (sends_bursts ? 1 : 2));
+    EXPECT_LT(bench.delay_range_ms(),
+              milliseconds(std::min(2 * bench.far.timer, burst_of(bench.far))) + (sends_bursts ? 1 : 2));
     EXPECT_LT(worst_pitch_ppm(bench, sends_bursts ? 0s : 10s), 1000) << "under two cents";
     EXPECT_NEAR(seconds(bench.input->status().drift) * -1e6, bench.far.ppm, 300);
   }
