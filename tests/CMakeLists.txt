@@ -39,6 +39,10 @@ target_sources(switching_test PRIVATE media/allocations.cpp)
 add_suite(plant alarms api checker sim)
 target_sources(plant_test PRIVATE control/model.cpp)
 
+# A rack's real lanes on a fake clock. See lanes/fake_threads.hpp.
+add_suite(lanes native worlds)
+target_link_options(lanes_test PRIVATE LINKER:--wrap=clock_gettime,--wrap=ppoll,--wrap=syscall)
+
 # Random plants under random faults. blackbox/test_swarm.py runs it.
 file(GLOB swarm_sources CONFIGURE_DEPENDS swarm/*.cpp)
 add_executable(swarm ${swarm_sources})

@@ -186,7 +186,11 @@ int corvane_receive_picture(corvane_device* device, int output, int64_t after, c
   // The pictures from before a jump forward would otherwise be given a second time, under their new samples.
   const media::SampleTime last =
       std::max(map.count({std::clamp<std::int64_t>(after, 0, kEndOfTime)}), ports.mapped_from());
-  const auto [ring, next] = ports.outputs.displays().first_after(output, last);
+  const native::DisplayRings& displays = ports.outputs.displays();
+  auto found = displays.first_after(output, last);
+  while (found.second && ports.outputs.is_muted(found.second->shown))
+    found = displays.first_after(output, found.second->shown);
+  const auto& [ring, next] = found;
   if (!next || next->shown > ports.count()) return CORVANE_NOT_YET;
   *picture = {map.show_time(next->shown).n, map.show_time(next->captured).n, 0, format_of(next->format)};
   if (bytes < next->bytes()) return CORVANE_TOO_SMALL;

@@ -10,6 +10,7 @@
 
 #include "base/forecast.hpp"
 #include "base/shared.hpp"
+#include "media/played_spans.hpp"
 #include "media/route.hpp"
 
 namespace corvane::media {
@@ -58,6 +59,24 @@ class Claims {
   /// The route's other source has played the packet's samples, whatever became of the packet itself.
   void cover(PacketNumber packet) {
     if (!claim(packet, Fate::played)) change(packet, Fate::missed, Fate::played);
+  }
+
+  /// For a standby, before it claims `packet`: keeps what that would forget, since the first lane may have yet to ask.
+  void make_room_for(PacketNumber packet) {
+    const std::uint64_t word = word_of(packet).get();
+    const auto age = static_cast<std::int32_t>(number_of(packet) - static_cast<std::uint32_t>(word >> 32));
+    if (word == 0 || age <= 0) return;
+    const PacketNumber first = (packet / kPacketsInWord - age) * kPacketsInWord;
+    for (PacketNumber old = first; old < first + kPacketsInWord; ++old) {
+      if (fate_in(word, old) == Fate::played) forgotten_->add(old);
+    }
+  }
+
+  /// Of the packets that were so kept. See PlayedSpans::first_within().
+  std::pair<PacketNumber, PacketNumber> played_long_ago(PacketNumber first, PacketNumber end) const {
+    const auto own = forgotten_->first_within(first, end);
+    if (!group_) return own;
+    return std::min(own, group_->claims.forgotten_->first_within(std::clamp(group_->from.get(), first, end), end));
   }
 
   void forecast(Forecast& forecast, PacketNumber packet) const {
@@ -124,6 +143,7 @@ class Claims {
 
   mutable std::vector<Shared<std::uint64_t>> words_;
   std::unique_ptr<Membership> group_;
+  std::unique_ptr<PlayedSpans> forgotten_ = std::make_unique<PlayedSpans>();
 };
 
 }  // namespace corvane::media

@@ -62,7 +62,7 @@ bool GapSweeper::go_on() {
     if (!outages_.empty()) {
       for (Playout& playout : stream.playouts()) note_outages(playout);
     }
-    next_round_ = std::min(next_round_, stream.sweep(clock_.now()));
+    next_round_ = std::min(next_round_, stream.sweep(clock_.heard_until()));
     if (subscription.stats_reported >= stats_due_) continue;
     subscription.stats_reported = stats_due_;
     stream.report_stats();

@@ -48,6 +48,17 @@ class MediaClock {
     if (is_set_) now_ = mapping_.count.show_time(now);
   }
 
+  /// See platform::MediaTask.
+  void read_until(LocalTime time) { read_until_ = time; }
+
+  /// Every packet that had arrived by then has been taken. Losses are judged by this, and not by now().
+  ShowTime heard_until() const { return show_time_of(read_until_); }
+  LocalTime local_heard_until() const { return std::min(read_until_, local_now_); }
+
+  /// Whether the outputs are muted for want of a lock.
+  void set_muted(bool is_muted) { is_muted_ = is_muted; }
+  bool is_muted() const { return is_muted_; }
+
   /// Until then there is no show time, and nothing is sent or played.
   bool is_set() const { return is_set_; }
 
@@ -68,7 +79,9 @@ class MediaClock {
  private:
   ClockMapping mapping_;
   bool is_set_ = false;
+  bool is_muted_ = false;
   LocalTime local_now_;
+  LocalTime read_until_ = LocalTime::never();
   ShowTime now_;
 };
 

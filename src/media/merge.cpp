@@ -31,8 +31,12 @@ Merge::Run Merge::run_from(PacketNumber first, PacketNumber end) const {
   if (last_run_.first == first && asked_end_ == end) return last_run_;
   asked_end_ = end;
   end = std::min<PacketNumber>(end, first + std::numeric_limits<decltype(Gap::packets)>::max());
-  const auto cause_of = [](const Slot& slot) {
-    return slot.in_time ? std::nullopt : std::optional(slot.seen ? GapCause::late : GapCause::lost);
+  if (first < overflow_until_) [[unlikely]]
+    end = std::min(end, first < overflow_from_ ? overflow_from_ : overflow_until_);
+  const std::uint8_t dropped = overflowed_legs(first);
+  const GapCause if_unseen = dropped != 0 ? GapCause::overrun : GapCause::lost;
+  const auto cause_of = [if_unseen](const Slot& slot) {
+    return slot.in_time ? std::nullopt : std::optional(slot.seen ? GapCause::late : if_unseen);
   };
   Run run{first, first, cause_of(history_of(first))};
   while (run.end < end) {
@@ -41,13 +45,24 @@ Merge::Run Merge::run_from(PacketNumber first, PacketNumber end) const {
     // Nothing has come of the packets on either side of the ring.
     const PacketNumber next = run.end > newest_ ? end : std::clamp(room_for(newest_), run.end + 1, end);
     const auto packets = static_cast<std::uint64_t>(next - std::exchange(run.end, next));
+    const auto received = static_cast<std::uint8_t>(slot.in_time | (dropped & ~slot.seen));
     for (const Leg leg : kLegs) {
       LegStats& counts = run.legs[leg];
-      (slot.in_time & bit(leg) ? counts.received : slot.seen & bit(leg) ? counts.late : counts.lost) += packets;
+      (received & bit(leg) ? counts.received : slot.seen & bit(leg) ? counts.late : counts.lost) += packets;
     }
     if (slot.seen) run.least_margin = std::min(run.least_margin, Duration{slot.first_margin_ns});
   }
   return last_run_ = run;
+}
+
+void Merge::note_overflow(PacketNumber first, PacketNumber end, PerLeg<bool> legs) {
+  if (first > overflow_until_) {
+    overflow_from_ = first;
+    overflow_legs_ = 0;
+  }
+  overflow_until_ = end;
+  for (const Leg leg : kLegs) overflow_legs_ |= legs[leg] ? bit(leg) : 0;
+  asked_end_ = -1;
 }
 
 GapCause Merge::explain(PacketNumber first, GapCause cause) const {

@@ -91,7 +91,13 @@ class Merge {
     moved_until_ = end;
   }
 
-  /// The cause to report for a gap that begins at `first`, given those two.
+  /// A copy in [first, end) that does not come on one of `legs` may have been dropped by the device itself. It counts
+  /// as received there, and its gap is an overrun.
+  void note_overflow(PacketNumber first, PacketNumber end, PerLeg<bool> legs);
+  bool may_have_dropped(PacketNumber packet) const { return overflowed_legs(packet) != 0; }
+  bool may_have_dropped(PacketNumber packet, Leg leg) const { return (overflowed_legs(packet) & bit(leg)) != 0; }
+
+  /// The cause to report for a gap that begins at `first`, given a wrong stream and a move.
   GapCause explain(PacketNumber first, GapCause cause) const;
 
   /// Fills in the skew since the last reset_skew().
@@ -108,6 +114,9 @@ class Merge {
 
   static constexpr std::uint8_t kBothLegs = 3;
   static constexpr std::uint8_t bit(Leg leg) { return leg == Leg::red ? 1 : 2; }
+  std::uint8_t overflowed_legs(PacketNumber packet) const {
+    return packet < overflow_until_ && packet >= overflow_from_ ? overflow_legs_ : 0;
+  }
   Slot& slot_of(PacketNumber packet) { return slots_[static_cast<std::size_t>(packet & mask_)]; }
   const Slot& history_of(PacketNumber packet) const;
   void measure(Slot& slot, Leg leg, Duration margin);
@@ -123,6 +132,9 @@ class Merge {
   mutable PacketNumber asked_end_ = -1;  ///< of `last_run_`, while that is still true
   mutable Run last_run_;
   PacketNumber wrong_until_ = std::numeric_limits<PacketNumber>::min();
+  PacketNumber overflow_until_ = 0;
+  PacketNumber overflow_from_ = 0;
+  std::uint8_t overflow_legs_ = 0;
   PacketNumber moved_from_ = 0;
   PacketNumber moved_until_ = 0;
 };

@@ -59,6 +59,11 @@ class MergedStream {
   /// A packet of another stream has just come in place of this one's, which is the cause of any gap at that time.
   void note_wrong_stream(ShowTime now) { merge_.note_wrong_stream(cadence_.first_from(sample_at(now))); }
 
+  /// The device itself may have dropped the packets with these stamps, on these legs.
+  void note_overflow(SampleSpan stamps, PerLeg<bool> legs) {
+    merge_.note_overflow(cadence_.first_heard(stamps.from), cadence_.first_from(stamps.until), legs);
+  }
+
   /// Has its routes report and notice their gaps. Returns when the first that is still waiting will give up.
   ShowTime sweep(ShowTime now);
   void report_stats();

@@ -31,13 +31,23 @@ SampleTime PatchHeader::agree(SampleTime earliest, SampleTime last) {
     if (subscription->lanes)
       earliest = std::max(earliest, stamp_after(*subscription, subscription->lanes->reach.get()));
   }
-  earliest = earliest + samples_in(lead);
+  if (!is_awaited || wanted < earliest) earliest = earliest + samples_in(lead);
   return propose(std::max(wanted >= earliest ? wanted : whole_millisecond(earliest), last));
 }
 
 SampleTime PatchHeader::propose(SampleTime own) {
   SampleTime agreed = kNoStamp;
   return stamp.replace(agreed, own) ? own : agreed;
+}
+
+SampleTime end_of(const Tail& tail) {
+  const SampleTime stamp = tail.ended ? tail.ended->stamp.get() : SampleTime{};
+  return stamp == kNoStamp ? kNoStamp : stamp + tail.offset;
+}
+
+SampleTime first_stamp(const PlannedPart& part, SampleTime patched, std::int64_t offset) {
+  for (const Tail& tail : part.tails) patched = std::max(patched, end_of(tail) - offset);
+  return patched;
 }
 
 void Patcher::grow(std::vector<Output>& longer) {
@@ -72,11 +82,14 @@ SampleTime Patcher::earliest_stamp(const PatchHeader& patch) const {
     if (passed < now + samples_in(kFurthestPassedPacket)) earliest = std::max(earliest, passed);
   }
   // The stamp of a change of latency may be past, so long as nothing from it on has been played or reported.
-  return std::max(earliest, patch.latency ? std::min(first_open.value_or(now), now) : now + 1);
+  if (patch.latency) return std::max(earliest, std::min(first_open.value_or(now), now));
+  // So may any other, if its packets are still waiting to be read.
+  const SampleTime heard = sample_at(clock_.heard_until());
+  return std::max(earliest, (patch.wanted > heard ? heard : now) + 1);
 }
 
 void Patcher::remove(PatchedRoute& route) {
-  const ShowTime now = clock_.now();
+  const ShowTime now = clock_.heard_until();
   for (Playout& playout : parts_of(route)) {
     // A route that still waits for its stream is owed until the patch, and its first packets may be on their way.
     if (clock_.is_set() && !playout.begun() && playout.earliest() < from_) {
@@ -127,10 +140,18 @@ void Patcher::add(PatchedRoute& route, const Subscription& subscription, bool is
   const auto free_from = [&](const Output& output) { return std::max(from_, output.silent_from - fire_offset); };
   const auto is_in_use = [&](const Output& output) { return output.silent_from > from_; };
   for (auto first = own.begin(), end = first; first != own.end(); first = end) {
-    end = std::find_if(first, own.end(), [&](const Output& each) { return free_from(each) != free_from(*first); });
+    SampleTime from = free_from(*first);
+    if (route.planned.empty()) {
+      end = std::find_if(first, own.end(), [&](const Output& each) { return free_from(each) != from; });
+    } else {
+      const PlannedPart& planned = route.planned[route.parts_used];
+      end = first + planned.route.channels;
+      from = std::max(free_from(*std::ranges::max_element(first, end, {}, &Output::silent_from)),
+                      first_stamp(planned, from_, fire_offset));
+    }
     Playout& playout = route.parts[route.parts_used++];
     ++route.parts_playing;
-    playout.assign(first - own.begin(), end - first, free_from(*first));
+    playout.assign(first - own.begin(), end - first, from);
     route.stream.add(playout, from_, kept);
     if (held_until_) playout.hold_until(*held_until_);
     if (held_until_ || !clock_.is_set()) continue;
@@ -138,7 +159,8 @@ void Patcher::add(PatchedRoute& route, const Subscription& subscription, bool is
     // Where it takes over from another route, any wait for its stream is heard as a gap.
     if (!subscription.newest && std::none_of(first, end, is_in_use)) continue;
     playout.begin(from_);
-    playout.notice_gaps(clock_.now());  // a change of latency may reach back, and the old route's notices have lapsed
+    // A change of latency may reach back, and the old route's notices have lapsed.
+    playout.notice_gaps(clock_.heard_until());
   }
 }
 
@@ -153,8 +175,8 @@ void Patcher::begin_regardless(PatchedRoute& route) const {
     if (playout.begun()) continue;
     // It may have waited since long before this patch, and that silence is already due to be reported.
     playout.begin(playout.earliest());
-    playout.settle(clock_.now() - kSettleAfter);
-    playout.notice_gaps(clock_.now());
+    playout.settle(clock_.heard_until() - kSettleAfter);
+    playout.notice_gaps(clock_.heard_until());
   }
 }
 
@@ -180,7 +202,7 @@ ShowTime Patcher::retire(ShowTime safe_from_muting) {
   for (std::size_t tried = 0; tried < kStepsInATurn && left_to_try_ > 0; ++tried, --left_to_try_) {
     Playout& playout = stopped_.front();
     stopped_.pop_front();
-    const ShowTime again = playout.try_to_retire(now);
+    const ShowTime again = playout.try_to_retire(clock_.heard_until());
     next_round_ = std::min(next_round_, again);
     if (again != ShowTime::never()) {
       stopped_.push_back(playout);

@@ -27,6 +27,7 @@ struct PatchHeader {
   Duration lead{};                       ///< that the engine needs to carry all of it out
   std::vector<Subscription*> changed{};  ///< the streams that gain or lose a route
   std::optional<Duration> latency{};     ///< if the patch moves every route to a new one
+  bool is_awaited = false;               ///< the lanes have waited for it (see ChangeHold), so its stamp may be past
 
   /// The stamp that the engine has used, once it has carried all of the patch out.
   std::optional<SampleTime> chosen() const {
@@ -44,6 +45,12 @@ struct PatchHeader {
   Shared<SampleTime> stamp{kNoStamp};
   std::atomic<bool> is_made = false;
 };
+
+/// When the tail's outputs fall silent. kNoStamp until its patch has a stamp.
+SampleTime end_of(const Tail& tail);
+
+/// The first stamp of a part whose patch has the stamp `patched`, and whose samples fire `offset` after their stamps.
+SampleTime first_stamp(const PlannedPart& part, SampleTime patched, std::int64_t offset);
 
 /// Safe in real time. A patch is begin(), each remove(), each add(), and end(). Packets may be taken in between.
 class Patcher {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/published.hpp"
+#include "media/change_hold.hpp"
 #include "media/gap_sweeper.hpp"
 #include "media/packet_intake.hpp"
 #include "media/patcher.hpp"
@@ -22,6 +23,11 @@ class Player {
   /// Reads the time through the newest clock mapping.
   void move_to(LocalTime now);
   const MediaClock& clock() const { return clock_; }
+
+  // See platform::MediaTask.
+  void read_until(LocalTime time);
+  void note_stall(LocalTime from);
+  ChangeHold& hold() { return hold_; }
 
   void foresee(std::span<const Bytes> payloads) { intake_.foresee(payloads); }
   Verdict on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
@@ -44,7 +50,10 @@ class Player {
   Duration mute_notice() const { return std::min(latency_, kMuteNotice); }
 
   /// From the sample `from` on, the outputs do not fire what they have been given; or else they do again.
-  void note_muted(bool muted, SampleTime from) { sweeper_.note_muted(muted, from); }
+  void note_muted(bool muted, SampleTime from) {
+    clock_.set_muted(muted);
+    sweeper_.note_muted(muted, from);
+  }
 
  private:
   friend class Receiver;
@@ -62,6 +71,8 @@ class Player {
   PacketIntake intake_;
   GapSweeper sweeper_;
   Published<ClockMapping> mapping_;
+  ChangeHold hold_;
+  Relaxed<LocalTime> heard_until_;  ///< for control
 };
 
 }  // namespace corvane::media

@@ -23,6 +23,9 @@ class PlayerActions {
   /// Whether a new `address` on `leg` may be the sender of one of the show's own streams, given its packet's `tag`.
   virtual bool admits(const Stream&, Leg, wire::Ipv4 /*address*/, std::optional<std::uint32_t> /*tag*/) { return true; }
 
+  /// See MediaClock.
+  virtual ShowTime heard_until() const { return ShowTime::never(); }
+
   /// See platform::Converters.
   virtual std::optional<SampleSpan> take_outage(SampleTime /*now*/) { return std::nullopt; }
 

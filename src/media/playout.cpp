@@ -194,7 +194,7 @@ void Playout::count_unusual(const Copy& copy, const Merge::Outcome& outcome) {
   if (outcome.is_stray || !covers(copy.packet)) return;
   if (outcome.is_duplicate) {
     ++counts.duplicates;
-  } else if (copy.packet < unsettled_) {
+  } else if (copy.packet < unsettled_ && counts.lost > 0 && !merge_->may_have_dropped(copy.packet, copy.leg)) {
     --counts.lost;
     ++counts.late;
   }
@@ -338,9 +338,13 @@ void Playout::for_each_gap(const Merge::Run& run, const Visit& visit) {
     first = std::max(first, reports_from_);
     end = std::min(end, reports_until_);
     const auto visit_until = [&](PacketNumber until) {
-      if (first < until)
-        visit(Gap{route_.output, route_.stream.id, first, static_cast<std::uint32_t>(until - first),
-                  merge_->explain(first, cause)});
+      while (first < until) {
+        const auto [played, played_until] = claims_ ? claims_->played_long_ago(first, until) : std::pair(until, until);
+        if (first < played)
+          visit(Gap{route_.output, route_.stream.id, first, static_cast<std::uint32_t>(played - first),
+                    merge_->explain(first, cause)});
+        first = played_until;
+      }
     };
     // What the standby has played is no gap, and it may not claim the rest from now on. A move counts some numbers
     // twice.

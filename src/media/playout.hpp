@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <boost/intrusive/list.hpp>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -26,6 +27,7 @@ Gap gap_before(const Route& route, SampleSpan stamps);
 /// How many packets of a stream Claims must remember, if they may have waited so long.
 std::size_t claims_to_keep(const Stream& stream, Duration wait);
 
+struct PatchHeader;
 struct PatchedRoute;
 class MergedStream;
 class SourcePair;
@@ -211,6 +213,20 @@ class Playout : public PlayoutHook<MergedStream>, public PlayoutHook<class Patch
 template <class Owner>
 using PlayoutList = boost::intrusive::list<Playout, boost::intrusive::base_hook<PlayoutHook<Owner>>>;
 
+/// A route that a patch has `ended` on an output, where it fires until so many samples after that patch's stamp.
+struct Tail {
+  std::shared_ptr<const PatchHeader> ended;  ///< null for an earlier receiver's route, whose `offset` is from zero
+  std::int64_t offset = 0;
+
+  bool operator==(const Tail&) const = default;
+};
+
+/// Outputs of a route that fall free together. Control plans them, so that either lane can begin them alone.
+struct PlannedPart {
+  Route route;
+  std::vector<Tail> tails;  ///< that may outlast the route's first samples
+};
+
 /// All the memory that one route of a patch will need. Control makes it, and frees it once the engine has let it go.
 struct PatchedRoute {
   enum class Stage : std::uint8_t {
@@ -252,7 +268,8 @@ struct PatchedRoute {
 
   // Only with two lanes, or in a pair.
   std::vector<Claims> claims;                  ///< of each part
-  Shared<SampleTime> all_play_from{kNoStamp};  ///< once every part has begun. A standby may then read the parts' routes
+  Shared<SampleTime> all_play_from{kNoStamp};  ///< once every part has begun
+  std::vector<PlannedPart> planned;            ///< only with two lanes
 };
 
 }  // namespace corvane::media

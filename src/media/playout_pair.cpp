@@ -58,7 +58,7 @@ HandOver Playout::hand_over_in_pair(const Copy& copy, bool is_astray, ShowTime n
   SourcePair& pair = *whole_->pair;
   if (unheard_since_) [[unlikely]]
     copy.follows_others ? report_wait() : unheard_since_.reset();
-  if (whole_ == &pair.first) pair.before_first_plays(copy, now);
+  if (whole_ == &pair.first) pair.before_first_plays(copy);
   const Precedence precedence = pair.precedence(*whole_, copy.stamp);
   // After the deadline, the evidence may already say that the other source sounded.
   const bool is_overdue = now >= cadence_.deadline(copy.packet, latency_);
@@ -67,7 +67,7 @@ HandOver Playout::hand_over_in_pair(const Copy& copy, bool is_astray, ShowTime n
   const HandOver outcome = is_needless ? HandOver::played : hand_over_unless_claimed(copy, is_astray, precedence);
   // A card that lacks some of the route's outputs refuses every block, and still sounds it on the others.
   const bool may_sound = outcome == HandOver::played || (outcome == HandOver::too_late && !is_overdue);
-  if (whole_ == &pair.backup) pair.after_backup_came(copy, !is_needless && may_sound, now);
+  if (whole_ == &pair.backup) pair.after_backup_came(copy, !is_needless && may_sound);
   return outcome;
 }
 

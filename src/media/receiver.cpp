@@ -50,6 +50,21 @@ void Receiver::set_clock(const Timeline& count, LocalTime now, Duration renumber
   if (threads_ == Threads::one) player_.move_to(now);
   now_ = count.show_time(now);
   if (std::exchange(renumbering_, renumbering) != renumbering || *now_ >= latency_due_) follow_latency(*now_);
+  publish_hold();
+}
+
+void Receiver::expect_patch(std::optional<SampleTime> from) {
+  next_patch_ = from ? time_of(*from) : ShowTime::never();
+  publish_hold();
+}
+
+void Receiver::publish_hold() {
+  if (threads_ == Threads::one || !now_) return;
+  const ShowTime next = std::min(next_patch_, next_latency_from_);
+  // No stall that the latency covers begins sooner.
+  const bool is_near = next < *now_ + latency_ + 1s;
+  player_.hold_.set(is_near ? mapping_.count.local_time(next) - ChangeHold::kAhead : LocalTime::never(), latency_,
+                    next == next_latency_from_ ? next_latency_ : latency_);
 }
 
 ShowTime Receiver::run() {
@@ -126,6 +141,8 @@ std::shared_ptr<const PatchHeader> Receiver::compile(std::span<const Route> rout
 
   header->serial = last_change_ ? last_change_->serial + 1 : 1;
   header->wanted = from;
+  header->is_awaited = threads_ == Threads::two && now_ && *now_ < time_of(from) + latency_ &&
+                       time_of(from) >= std::min(next_patch_, next_latency_from_);
   const std::size_t changes = removed.size() + added.size();
   if (threads_ == Threads::two && changes > kStepsInATurn) header->lead = kTimeForAStep * static_cast<int>(changes);
   std::set<const Joined*> changed;
@@ -175,6 +192,7 @@ void Receiver::post_patch(const std::shared_ptr<PatchHeader>& header, std::multi
       });
     }
     each.second.removed = header;
+    if (standby_ != nullptr) note_tail(each.second);
     removed_.push_back(std::move(each.second));
   }
   // Only now, since a waiting route may still begin under the old latency as it is removed.
@@ -206,6 +224,7 @@ void Receiver::post_patch(const std::shared_ptr<PatchHeader>& header, std::multi
 
 void Receiver::make_room_for(std::size_t outputs, std::span<const SampleTime> silent_from) {
   outputs_ = std::max(outputs_, outputs);
+  if (standby_ != nullptr) tails_.resize(outputs_);
   std::vector<Patcher::Output> longer(outputs_);
   for (std::size_t each = 0; each < silent_from.size(); ++each) longer[each].silent_from = silent_from[each];
   player_.steps_.add([this, longer = std::move(longer)]() mutable { player_.patcher_.grow(longer); });
@@ -287,10 +306,9 @@ std::vector<SampleTime> Receiver::silent_from() const {
 }
 
 void Receiver::inherit(std::span<const SampleTime> silent_from) {
-  longest_offsets_.assign(silent_from.size(), std::numeric_limits<std::int64_t>::max());
-  for (auto& [output, patched] : routes_) patched.begins_whole = false;
-  publish_plan();
   make_room_for(silent_from.size(), silent_from);
+  for (std::size_t each = 0; each < std::min(silent_from.size(), tails_.size()); ++each)
+    tails_[each].push_back({nullptr, silent_from[each].n});
   publish();
 }
 

@@ -66,6 +66,12 @@ class Receiver {
   /// A route whose stream was not prepared begins with the first packet to arrive. Before show time, `from` is ignored.
   SampleTime patch(std::span<const Route> routes, SampleTime from = {});
 
+  /// A patch from that stamp will come shortly before it, and the lanes are to wait for it. See ChangeHold.
+  void expect_patch(std::optional<SampleTime> from);
+
+  /// The engine has taken every packet that had arrived by then. Never, if it has no thread of its own.
+  LocalTime heard_until() const { return threads_ == Threads::two ? player_.heard_until_.get() : LocalTime::never(); }
+
   /// While the device lacks a table that it may play, its routes run and are silent. They fall silent at once, and
   /// sound again from the next patch on. See PatchedRoute::in_table_from.
   void set_lacks_table(bool lacks);
@@ -172,6 +178,7 @@ class Receiver {
   };
 
   void publish();
+  void publish_hold();
   void publish_rules();
   void publish_index(std::vector<Joined> dropped = {});
   Joined& subscribe(const Stream& stream);
@@ -190,6 +197,7 @@ class Receiver {
   void regroup(const std::shared_ptr<PatchHeader>& patch);
 
   // In receiver_standby.cpp.
+  void note_tail(const Patched& removed);
   void share_with_standby(Patched& added);
   void publish_plan();
 
@@ -213,6 +221,11 @@ class Receiver {
   ShowTime old_latency_until_;    ///< the last deadline of the routes that the last change of latency ended
   bool is_disputed_ = false;
 
+  // The changes that the lanes are to wait for, or never.
+  ShowTime next_patch_ = ShowTime::never();
+  ShowTime next_latency_from_ = ShowTime::never();
+  Duration next_latency_{};
+
   IntakeRules rules_;
   bool lacks_table_ = false;
   bool withholds_ = false;  ///< it has lacked a table at some time since just before the last patch
@@ -230,7 +243,7 @@ class Receiver {
 
   StandbyPlayer* standby_ = nullptr;
   std::vector<std::shared_ptr<PatchHeader>> recent_patches_;  ///< see StandbyPlan
-  std::vector<std::int64_t> longest_offsets_;                 ///< from stamp to firing, that each output has ever had
+  std::vector<std::vector<Tail>> tails_;                      ///< of each output
 
   Player player_;
 };

@@ -65,10 +65,14 @@ void Receiver::follow_latency(ShowTime horizon) {
     changed_in_ = claim.version;
     latency_due_ = ShowTime::never();
     change_latency(claim.latency, sample_at(std::min(due, latest)));
+    next_latency_from_ = ShowTime::never();
   } else {
     latency_due_ = due - ahead;
     if (claim.before && patch_stamp() < sample_at(due)) change_latency(*claim.before, {});
+    next_latency_from_ = samples_in(claim.latency) == samples_in(latency_) ? ShowTime::never() : due;
+    next_latency_ = claim.latency;
   }
+  publish_hold();
   // Packets for the routes that a change has ended may still come, and must be compared with those routes' latency.
   const bool is_settled = *now_ >= old_latency_until_ || old_latency_until_ - *now_ > 2 * kLongestLatency;
   if (!is_settled) latency_due_ = std::min(latency_due_, old_latency_until_);

@@ -5,17 +5,41 @@
 
 namespace corvane::media {
 
-void Receiver::share_with_standby(Patched& added) {
-  const Route& route = added.route->route;
-  const Cadence cadence(route.stream.format);
-  const std::int64_t offset = cadence.playout_offset(latency_) + route.delay_samples;
-  longest_offsets_.resize(outputs_);
-  added.begins_whole = true;
-  for (std::int64_t& longest : std::span(longest_offsets_).subspan(route.output, route.channels)) {
-    added.begins_whole &= longest <= offset;
-    longest = std::max(longest, offset);
+namespace {
+
+std::int64_t fire_offset(const PatchedRoute& route) {
+  return Cadence(route.route.stream.format).playout_offset(route.latency) + route.route.delay_samples;
+}
+
+}  // namespace
+
+void Receiver::note_tail(const Patched& removed) {
+  const Route& route = removed.route->route;
+  const Tail tail{removed.removed, fire_offset(*removed.route)};
+  const SampleTime long_ago = now_ ? sample_at(*now_ - 2 * kLongestLatency) : SampleTime{};
+  for (std::vector<Tail>& tails : std::span(tails_).subspan(route.output, route.channels)) {
+    std::erase_if(tails, [&](const Tail& old) { return old.offset <= tail.offset || end_of(old) < long_ago; });
+    tails.push_back(tail);
   }
-  added.route->keep_claims(latency_);
+}
+
+void Receiver::share_with_standby(Patched& added) {
+  PatchedRoute& route = *added.route;
+  const std::int64_t offset = fire_offset(route);
+  const SampleTime soonest = std::max(added.added->wanted, now_ ? sample_at(*now_ - latency_) : SampleTime{});
+  for (std::uint16_t channel = 0; channel < route.route.channels; ++channel) {
+    PlannedPart part{route.route, tails_[route.route.output + channel]};
+    std::erase_if(part.tails, [&](const Tail& it) { return it.offset <= offset || end_of(it) <= soonest + offset; });
+    if (!route.planned.empty() && route.planned.back().tails == part.tails) {
+      ++route.planned.back().route.channels;
+      continue;
+    }
+    part.route.first_channel += channel;
+    part.route.output += channel;
+    part.route.channels = 1;
+    route.planned.push_back(std::move(part));
+  }
+  route.keep_claims(latency_);
 }
 
 void Receiver::publish_plan() {

@@ -46,7 +46,8 @@ SourcePair::SourcePair(const Route& route, Duration latency, MergedStream& first
       known(route),
       backup_from_(route.is_on_backup() ? SampleTime{} : kNoStamp),
       backup_leads_from_(backup_from_.get()),
-      news_(news) {
+      news_(news),
+      actions_(actions) {
   for (PatchedRoute* source : {&first, &backup}) {
     source->pair = this;
     // A packet that the other source stood in for can still be muted, until it has fired.
@@ -77,12 +78,36 @@ bool SourcePair::unselected_lacks_input() const {
   return (is_on_backup() ? of_first & ~of_backup : of_backup & ~of_first) != 0;
 }
 
+/// The stamp by which the backup has stood in for long enough, in `stamps` of which the first source has brought none.
+std::optional<SampleTime> SourcePair::failure_within(SampleSpan stamps) const {
+  const Cadence firsts(first.route.stream.format);
+  const Cadence backups(backup.route.stream.format);
+  const Claims& claims = backup.claims.front();
+  const PacketNumber end = backups.first_heard(stamps.until);
+  std::int64_t alone = 0;
+  for (PacketNumber packet = std::max(backups.first_from(stamps.from), claims.oldest_beside(end)); packet < end;
+       ++packet) {
+    const PacketNumber of_first = firsts.first_heard(backups.stamp(packet));
+    if (first.stream.merge().is_in_time(of_first) || first.stream.merge().may_have_dropped(of_first)) {
+      alone = 0;
+    } else if (backup.stream.merge().is_in_time(packet) && claims.of(packet) == Claims::Fate::played) {
+      alone += backups.stamp(packet + 1) - backups.stamp(packet);
+    }
+    const SampleTime until = backups.stamp(packet + 1);
+    if (until == whole_millisecond(until) && alone >= samples_in(kFailOverAfter)) return until;
+  }
+  return std::nullopt;
+}
+
 // A sender that has only stalled goes on where it left off, and the latency may have covered all of that.
-void SourcePair::before_first_plays(const Copy& copy, ShowTime now) {
+void SourcePair::before_first_plays(const Copy& copy) {
+  // A first source that comes later than the backup has a hole which the backup had filled before it fell silent.
+  if (copy.stamp >= first_until_ + samples_in(kFailOverAfter) && first_until_ != SampleTime{} && !returned_ &&
+      can_fail_over()) [[unlikely]] {
+    if (const auto found = failure_within({first_until_, copy.stamp})) failed_ = std::min(failed_.value_or(*found), *found);
+  }
   if (failed_ && copy.stamp >= *failed_ && can_fail_over()) {
-    returned_ = returned_.value_or(now);
-    backup_leads_from_.set(*failed_);
-    end_wait_for_backlog(now);
+    wait_for_backlog(copy, *failed_);
   } else {
     forget_failure();
   }
@@ -96,8 +121,15 @@ void SourcePair::before_first_plays(const Copy& copy, ShowTime now) {
 }
 
 // The newest packets of a sender that has stalled can overtake its backlog. The backup plays on meanwhile.
+void SourcePair::wait_for_backlog(const Copy& copy, SampleTime leads_from) {
+  if (!returned_) backup_leads_from_.set(leads_from);
+  returned_ = returned_.value_or(copy.arrived);
+  end_wait_for_backlog(time_of_judging(copy));
+}
+
 void SourcePair::end_wait_for_backlog(ShowTime now) {
-  if (now < *returned_ + kOvertaking && now + 2 * kOvertaking < time_of(*failed_) + first.latency) return;
+  const SampleTime leads_from = backup_leads_from_.get();
+  if (now < *returned_ + kOvertaking && now + 2 * kOvertaking < time_of(leads_from) + first.latency) return;
   fail_over(now);
   forget_failure();
 }
@@ -108,7 +140,7 @@ void SourcePair::forget_failure() {
 }
 
 // The stamp is chosen ahead, and from the packets alone, so that every receiver of the route switches on one sample.
-void SourcePair::weigh_missing_channels(const Copy& copy, ShowTime now) {
+void SourcePair::weigh_missing_channels(const Copy& copy) {
   backup_lacks_.set(missing_channels_in(copy.datagram, backup_lacks_.get()));
   // A port that has yet to be joined sends zeros, and its desk does not know that it lacks anything.
   bool has_sound = false;
@@ -131,21 +163,32 @@ void SourcePair::weigh_missing_channels(const Copy& copy, ShowTime now) {
   would_fail_again_.set(is_better);
   if (!is_better || failed_ || is_on_backup()) return;
   failed_ = whole_millisecond(std::max({since + samples_in(kFailOverAfter), first_until_, end_of(copy, backup)}));
-  fail_over(now);
+  fail_over(time_of_judging(copy));
   failed_.reset();
 }
 
-void SourcePair::after_backup_came(const Copy& copy, bool has_played, ShowTime now) {
-  if (has_played && !failed_ && copy.stamp >= first_until_ && std::exchange(counted_, copy.packet) != copy.packet) {
-    backup_until_ = std::max(backup_until_, end_of(copy, backup));
-    alone_ += end_of(copy, backup) - copy.stamp;
-    const std::int64_t beyond = backup_until_.n % samples_in(1ms);  // both sources begin a packet on each millisecond
-    const Duration enough = first.stream.merge().newest() < 0 ? kFirstSourcePatience : kFailOverAfter;
-    if (alone_ - beyond >= samples_in(enough)) failed_ = backup_until_ - beyond;
+void SourcePair::count_stand_in(const Copy& copy) {
+  const Merge& firsts = first.stream.merge();
+  const SampleTime end = end_of(copy, backup);
+  // A backup that comes later than the first source fills a hole which that has gone past.
+  if (copy.stamp < first_until_) {
+    if (can_fail_over()) failed_ = failure_within({end - samples_in(kFailOverAfter), end});
+    if (failed_) wait_for_backlog(copy, whole_millisecond(first_until_));
+    return;
   }
-  if (returned_) end_wait_for_backlog(now);
-  if (failed_ && copy.arrived >= time_of(*failed_) + first.latency) fail_over(now);
-  weigh_missing_channels(copy, now);
+  if (firsts.may_have_dropped(Cadence(first.route.stream.format).first_heard(copy.stamp))) return;
+  backup_until_ = std::max(backup_until_, end);
+  alone_ += end - copy.stamp;
+  const std::int64_t beyond = backup_until_.n % samples_in(1ms);  // both sources begin a packet on each millisecond
+  const Duration enough = firsts.newest() < 0 ? kFirstSourcePatience : kFailOverAfter;
+  if (alone_ - beyond >= samples_in(enough)) failed_ = backup_until_ - beyond;
+}
+
+void SourcePair::after_backup_came(const Copy& copy, bool has_played) {
+  if (has_played && !failed_ && std::exchange(counted_, copy.packet) != copy.packet) count_stand_in(copy);
+  if (returned_) end_wait_for_backlog(time_of_judging(copy));
+  if (failed_ && time_of_judging(copy) >= time_of(*failed_) + first.latency) fail_over(time_of_judging(copy));
+  weigh_missing_channels(copy);
 }
 
 bool SourcePair::can_fail_over() const {
@@ -157,7 +200,8 @@ bool SourcePair::can_fail_over() const {
 void SourcePair::fail_over(ShowTime now) {
   if (!can_fail_over()) return;
   const auto parts = std::span(first.parts).first(first.parts_used);
-  const SampleTime from = std::max(*failed_, whole_millisecond(sample_at(now) - samples_in(first.latency) + 1));
+  const SampleTime led = returned_ ? backup_leads_from_.get() : *failed_;
+  const SampleTime from = std::max(led, whole_millisecond(sample_at(now) - samples_in(first.latency) + 1));
   for (Playout& part : parts) part.report_stats();
   backup_leads_from_.set(from);
   backup_from_.set(from);

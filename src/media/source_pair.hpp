@@ -46,11 +46,16 @@ class SourcePair {
   bool would_fail_again(const Route& route) const;
 
   // For the first lane. Each is told of the first copy of a packet to come in time.
-  void before_first_plays(const Copy& copy, ShowTime now);
-  void after_backup_came(const Copy& copy, bool has_played, ShowTime now);
+  // They judge by when it arrived, so a lane that reads it late comes to the same answer.
+  void before_first_plays(const Copy& copy);
+  void after_backup_came(const Copy& copy, bool has_played);
 
  private:
-  void weigh_missing_channels(const Copy& copy, ShowTime now);
+  ShowTime time_of_judging(const Copy& copy) const { return std::min(copy.arrived, actions_.heard_until()); }
+  std::optional<SampleTime> failure_within(SampleSpan stamps) const;
+  void count_stand_in(const Copy& copy);
+  void weigh_missing_channels(const Copy& copy);
+  void wait_for_backlog(const Copy& copy, SampleTime leads_from);
   void end_wait_for_backlog(ShowTime now);
   void forget_failure();
   bool can_fail_over() const;
@@ -60,6 +65,7 @@ class SourcePair {
   Shared<SampleTime> backup_leads_from_;  ///< the same, or `failed_` while the first source's backlog may still come
   Shared<bool> would_fail_again_;
   std::atomic<bool>& news_;
+  const PlayerActions& actions_;
   SampleTime first_until_;  ///< the end of its newest packet
   SampleTime backup_until_;
   PacketNumber counted_ = -1;          ///< each part of the route tells of the same packet

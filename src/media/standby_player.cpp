@@ -7,13 +7,14 @@
 namespace corvane::media {
 namespace {
 
-/// The stamps that a route is sure to play, as far as a standby can know.
-SampleSpan span_of(const StandbyPlan::Entry& entry, const Cadence& cadence) {
+/// The stamps that a part of a route is sure to play, as far as a standby can know.
+SampleSpan span_of(const StandbyPlan::Entry& entry, const PlannedPart& part, const Cadence& cadence) {
   const SampleTime patched = entry.added->stamp.get();
   const SampleTime until = entry.removed ? entry.removed->stamp.get() : kNoStamp;
-  // A route that was patched before show time begins when the first lane says.
-  if (entry.begins_whole && patched != SampleTime{}) return {patched, until};
-  // A claim is for a whole packet, and other parts may play more of the packet in which the last part begins.
+  if (patched == kNoStamp) return {patched, until};
+  if (patched != SampleTime{})
+    return {first_stamp(part, patched, cadence.playout_offset(entry.route->latency) + part.route.delay_samples), until};
+  // A route that was patched before show time begins when the first lane says. A claim is for a whole packet.
   const SampleTime from = entry.route->all_play_from.get();
   return {from == kNoStamp ? from : cadence.stamp(cadence.first_from(from)), until};
 }
@@ -34,7 +35,7 @@ void StandbyPlayer::take_plan() {
   for (const auto& patch : plan_.get().patches) {
     if (patch->serial > posted) break;
     const SampleTime agreed = patch->stamp.get();
-    last = agreed != kNoStamp ? agreed : patch->agree(sample_at(clock_.now()) + 1, last);
+    last = agreed != kNoStamp ? agreed : patch->agree(patch->is_awaited ? last : sample_at(clock_.now()) + 1, last);
   }
   agreed_ = posted;
 }
@@ -112,6 +113,7 @@ bool StandbyPlayer::play_group(Subscription& subscription, const StandbyPlan::Gr
     if (fate == Claims::Fate::open && !is_late && is_genuine(subscription, packet)) {
       Block block = block_of(cadence, group->first, group->latency, packet);
       block.claims = group->claims.get();
+      block.claims->make_room_for(packet.number);
       block.group = group;
       block.is_late_for_all = &is_late;
       packet.has_played |= outputs_.play(block) == HandOver::played;
@@ -123,17 +125,17 @@ bool StandbyPlayer::play_group(Subscription& subscription, const StandbyPlan::Gr
 void StandbyPlayer::play_route(Subscription& subscription, const StandbyPlan::Entry& entry, Packet& packet) {
   const Cadence& cadence = subscription.packetiser.cadence();
   PatchedRoute& route = *entry.route;
-  if (entry.begins_whole && route.claims[0].of(packet.number) != Claims::Fate::open) return;
-  const SampleSpan span = span_of(entry, cadence);
-  const SampleTime stamp = cadence.stamp(packet.number);
-  if (span.from >= span.until || stamp >= span.until || packet.number < cadence.first_heard(span.from)) return;
-  if (stamp < route.in_table_from.get() || !is_in_time(cadence, route.latency, packet)) return;
-  for (std::size_t part = 0; part < (entry.begins_whole ? 1 : route.parts_used); ++part) {
-    if (route.claims[part].of(packet.number) != Claims::Fate::open || !is_genuine(subscription, packet)) continue;
-    Block block =
-        block_of(cadence, entry.begins_whole ? route.route : route.parts[part].route(), route.latency, packet);
+  for (std::size_t part = 0; part < route.planned.size(); ++part) {
+    if (route.claims[part].of(packet.number) != Claims::Fate::open) continue;
+    const SampleSpan span = span_of(entry, route.planned[part], cadence);
+    const SampleTime stamp = cadence.stamp(packet.number);
+    if (span.from >= span.until || stamp >= span.until || packet.number < cadence.first_heard(span.from)) continue;
+    if (stamp < route.in_table_from.get() || !is_in_time(cadence, route.latency, packet)) return;
+    if (!is_genuine(subscription, packet)) return;
+    Block block = block_of(cadence, route.planned[part].route, route.latency, packet);
     block.cut_to(span);
     block.claims = &route.claims[part];
+    block.claims->make_room_for(packet.number);
     if (route.pair != nullptr) block.precedence = route.pair->precedence(route, stamp);
     // The first lane leaves a needless fallback unclaimed, so that is no sign of a stall.
     packet.has_played |= outputs_.play(block) == HandOver::played && block.precedence != Precedence::fallback;

@@ -17,9 +17,6 @@ struct StandbyPlan {
     std::shared_ptr<PatchedRoute> route;
     std::shared_ptr<PatchHeader> added;
     std::shared_ptr<PatchHeader> removed;  ///< if it has been
-
-    /// None of its outputs has ever had a longer delay, so it is one part, which plays from the patch's stamp.
-    bool begins_whole = false;
   };
 
   /// Of one stream, since and before the last `patch` that changed its routes. Either may be null.

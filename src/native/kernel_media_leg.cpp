@@ -52,6 +52,7 @@ TrueTime KernelMediaLeg::watch(std::vector<pollfd>& watched) {
 }
 
 Haul KernelMediaLeg::collect(std::span<const pollfd> polled, Taker& taker) {
+  sockets_read_until_ = TrueTime::never();
   Haul all;
   for (const pollfd& each : polled) {
     if (each.revents != 0) all += collect_ready(each, taker);
@@ -60,14 +61,35 @@ Haul KernelMediaLeg::collect(std::span<const pollfd> polled, Taker& taker) {
 }
 
 Haul KernelMediaLeg::collect_as_standby(Taker& taker) {
+  // The two lanes' copies of a frame have the same stamp.
+  for (const auto& ring : links_.get().rings) {
+    if (first_ != nullptr) ring->drop_before(first_->finished_until_.get());
+  }
+  return collect_all(taker);
+}
+
+Haul KernelMediaLeg::collect_all(Taker& taker) {
+  sockets_read_until_ = TrueTime::never();
   Haul all;
   for (const SharedSocket& socket : links_.get().receivers) all += collect_socket(*socket, taker);
-  for (const auto& ring : links_.get().rings) {
-    // The two lanes' copies of a frame have the same stamp.
-    if (first_ != nullptr) ring->drop_before(first_->finished_until_.get());
-    all += collect_ring(*ring, taker);
-  }
+  for (const auto& ring : links_.get().rings) all += collect_ring(*ring, taker);
   return all;
+}
+
+TrueTime KernelMediaLeg::oldest_unread() {
+  TrueTime oldest = sockets_read_until_;
+  for (const auto& ring : links_.get().rings) {
+    if (ring->waiting(1) == 0) continue;
+    system_clock_.compare();
+    oldest = std::min(oldest, arrival_of(*ring, 0));
+  }
+  return oldest;
+}
+
+/// Zero if the stamp cannot be trusted.
+TrueTime KernelMediaLeg::arrival_of(const PacketRing& ring, std::size_t ahead) const {
+  const Duration stamp{ring.stamp(ahead)};
+  return system_clock_.translate({stamp / 1s, (stamp % 1s).count()}).value_or(TrueTime{});
 }
 
 Haul KernelMediaLeg::collect_ready(const pollfd& ready, Taker& taker) {
@@ -82,18 +104,29 @@ Haul KernelMediaLeg::collect_ready(const pollfd& ready, Taker& taker) {
 }
 
 Haul KernelMediaLeg::collect_socket(const UdpSocket& socket, Taker& taker) {
+  if (taker.limit().is_strict) [[unlikely]] {
+    sockets_read_until_ = {};
+    return {};
+  }
   const std::span<const Stamped> batch = socket.arrivals(*inbox_);
   system_clock_.compare();
   taker.begin_batch();
   for (const Stamped& stamped : batch) take_arrival(stamped, false, taker);
   arrivals_.flush(taker);
-  return {batch.size(), batch.size() == Inbox::kBatch};
+  if (batch.size() < Inbox::kBatch) return {batch.size()};
+  const TrueTime last = system_clock_.translate(batch.back().by_kernel).value_or(TrueTime{});
+  sockets_read_until_ = std::min(sockets_read_until_, last);
+  return {batch.size(), true};
 }
 
 Haul KernelMediaLeg::collect_ring(PacketRing& ring, Taker& taker) {
-  const std::size_t count = ring.waiting(kRingBatch);
+  std::size_t count = ring.waiting(kRingBatch);
   system_clock_.compare();
   taker.begin_batch();
+  if (const TrueTime until = taker.limit().until; until != TrueTime::never()) [[unlikely]] {
+    const std::size_t waiting = std::exchange(count, 0);
+    while (count < waiting && arrival_of(ring, count) <= until) ++count;
+  }
   std::size_t packets = 0;  // a frame may be a burst of them
   for (std::size_t taken = 0; taken < count;) {
     const std::size_t some = std::min(count - taken, ArrivalBatch::kMost);

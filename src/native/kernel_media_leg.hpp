@@ -52,6 +52,8 @@ class KernelMediaLeg final : public MediaLeg {
   TrueTime watch(std::vector<pollfd>& watched) override;
   Haul collect(std::span<const pollfd> polled, Taker& taker) override;
   Haul collect_as_standby(Taker& taker) override;
+  Haul collect_all(Taker& taker) override;
+  TrueTime oldest_unread() override;
   void send(const wire::Datagram& datagram, bool is_of_a_burst) override;
   void flush() override;
 
@@ -59,6 +61,7 @@ class KernelMediaLeg final : public MediaLeg {
   Haul collect_ready(const pollfd& ready, Taker& taker);
   Haul collect_socket(const UdpSocket& socket, Taker& taker);
   Haul collect_ring(PacketRing& ring, Taker& taker);
+  TrueTime arrival_of(const PacketRing& ring, std::size_t ahead) const;
   void take_entry(PacketRing::Entry entry, Taker& taker);
   void take_arrival(const Stamped& stamped, bool is_outgoing, Taker& taker);
 
@@ -68,6 +71,7 @@ class KernelMediaLeg final : public MediaLeg {
   const KernelMediaLeg* first_;
   StampClock system_clock_;
   TrueTime comparison_due_;
+  TrueTime sockets_read_until_ = TrueTime::never();  ///< see oldest_unread()
   std::unique_ptr<Inbox> inbox_ = std::make_unique<Inbox>();
   std::atomic<bool> has_query_ = false;
   std::atomic<bool> has_heard_outgoing_ = false;

@@ -120,10 +120,14 @@ void MediaLane::serve() {
   if (task_ != nullptr) return;
   if (wake_.sleep_until(machine_now() + kLongestSleep)) wake_.clear();
   due_ = turn_due_ = {};
+  is_behind_ = is_held_ = false;
+  limit_ = {};
+  move_to(machine_now());
 }
 
 /// Media is never left waiting as a sound card's period is about to begin.
 LocalTime MediaLane::end_of_rest() const {
+  if (is_held_) return due_;
   const LocalTime wanted = pacer_.rest_ends(now());
   if (sound_card_ == nullptr || wanted == LocalTime::never() || pacer_.follows_card()) return wanted;
   const Duration left = sound_card_->next_period() - kBeforePeriod - witness_.now();
@@ -201,7 +205,7 @@ bool MediaLane::sleep_until_alarm() {
 
 // Most looks find the first lane on time, and leave the engine alone.
 void MediaLane::stand_by() {
-  if (next_alarm() > machine_now()) {
+  if (!is_covering_ && !is_held_ && next_alarm() > machine_now()) {
     // A turn takes up whatever control has published meanwhile, so it is due only if the looks go on.
     turn_due_ = sleep_until_alarm() ? LocalTime{} : LocalTime::never();
   } else {
@@ -216,7 +220,8 @@ void MediaLane::stand_by() {
   if (now() >= turn_due_ || (next_alarm() <= witness_.now() && is_first_lane_overdue())) {
     take_turn(true);
     look_interval_ = std::min(due_ - now(), kLongestSleep);
-    turn_due_ = look_interval_ > 0ns ? now() + kLongestSleep : now();
+    is_covering_ = task_->is_covering();
+    turn_due_ = look_interval_ > 0ns && !is_covering_ && !is_held_ ? now() + kLongestSleep : now();
     return;
   }
   due_ = schedule_.next_look(now(), look_interval_);
@@ -235,18 +240,28 @@ bool MediaLane::is_first_lane_overdue() {
 
 void MediaLane::take_turn(bool has_rested) {
   if (records_.observer() != nullptr) records_.observer()->begin_turn(sleeps_until_);
+  turn_began_ = witness_.now();
+  stalled_after_ = sleeps_until_ + kShortestStall;
+  if (const LocalTime last = std::exchange(hold_, task_->hold()).from; std::min(last, hold_.from) != LocalTime::never())
+      [[unlikely]]
+    follow_hold(last);
   Haul all;
   for (const Leg leg : kLegs) {
-    all += is_standby_ ? legs_[leg]->collect_as_standby(*this)
-                       : legs_[leg]->collect(std::span(watched_).subspan(1), *this);
+    all += !is_standby_    ? legs_[leg]->collect(std::span(watched_).subspan(1), *this)
+           : is_covering_ ? legs_[leg]->collect_all(*this)
+                          : legs_[leg]->collect_as_standby(*this);
   }
   for (const Leg leg : kLegs) legs_[leg]->update(witness_.now());
   has_unrun_batch_ = false;
   begin_batch();
+  if ((is_behind_ || all.full) && !is_standby_) [[unlikely]]
+    all += read_backlog();
+  has_unrun_batch_ = false;
   run_task();
   pacer_.note(
       {now(), all.packets, !all.full, has_rested, task_->take_least_margin(), millisecond_began(), card(), grid_});
-  if (is_standby_ && all.full) due_ = now();
+  if (is_behind_ || is_held_ || (is_standby_ && all.full)) [[unlikely]]
+    plan_next_turn();
   records_.mark_progress(witness_.now());
   if (sound_card_) sound_card_->set_time(tick());
   if (ports_ && !is_standby_) ports_->set_time(tick());
@@ -285,7 +300,9 @@ TrueTime MediaLane::begin_batch() {
   if (std::exchange(has_unrun_batch_, false) && now() >= due_) run_task();
   move_to(machine_now());
   task_->begin_turn(now());
-  return witness_.now();
+  if (witness_.now() > stalled_after_) [[unlikely]]
+    note_stall();
+  return std::min(witness_.now(), limit_.until);
 }
 
 // A stamp is never later than the turn that hears of it.

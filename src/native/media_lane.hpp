@@ -80,6 +80,17 @@ class MediaLane final : public platform::MediaThread,
   void wake_control() override { control_.raise(); }
 
  private:
+  /// A lane that is later than this has stalled.
+  static constexpr Duration kShortestStall = 5ms;
+
+  struct Backlog {
+    PerLeg<TrueTime> read_until;
+    TrueTime heard;  ///< as the engine was told
+    TrueTime woke;   ///< from the last stall
+    bool is_gaining = true;
+    std::pair<TrueTime, TrueTime> progress;  ///< a time, and `heard` then
+  };
+
   void stop_own_task();
   LocalTime end_of_rest() const;
   bool wait();
@@ -100,9 +111,20 @@ class MediaLane final : public platform::MediaThread,
     now_ = crystal_.read(now);
   }
 
+  // In media_lane_backlog.cpp.
+  void note_stall();
+  void fall_behind(TrueTime read_until);
+  TrueTime held_at() const;
+  void follow_hold(LocalTime last);
+  Haul read_backlog();
+  Haul read_slice();
+  void note_progress();
+  void plan_next_turn();
+
   Tick tick() override;
   void count_discard(PortId port, platform::Discard why) override;
   TrueTime begin_batch() override;
+  MediaLeg::Limit limit() const override { return limit_; }
   void arrived(Leg leg, const wire::Datagram& datagram, TrueTime at) override;
   void foresee(std::span<const Bytes> payloads) override { task_->foresee(payloads); }
 
@@ -138,11 +160,19 @@ class MediaLane final : public platform::MediaThread,
   std::uint64_t takeovers_told_ = 0;  ///< by control
   TrueTime takeovers_due_;
   bool has_unrun_batch_ = false;
+  bool is_behind_ = false;    ///< the first lane is reading `backlog_`
+  bool is_held_ = false;      ///< by `hold_`, with nothing else to read
+  bool is_covering_ = false;  ///< see platform::MediaTask
+  TrueTime turn_began_;       ///< the last reading of the clock before this turn
+  TrueTime stalled_after_;
+  MediaLeg::Limit limit_;
+  platform::Hold hold_;
 
   std::atomic<platform::MediaTask*> given_ = nullptr;
   std::atomic<bool> is_serving_ = false;  ///< so it may be using the last task that it was given
   platform::MediaTask* task_ = nullptr;
   AlarmGrace grace_;
+  Backlog backlog_;
   Forecast forecast_;
 };
 

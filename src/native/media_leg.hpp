@@ -29,13 +29,21 @@ struct Haul {
 /// Only its lane calls it, but for add_counters_to(). Every method is safe in real time.
 class MediaLeg {
  public:
+  /// For a lane that is behind.
+  struct Limit {
+    TrueTime until = TrueTime::never();  ///< what arrived later is left
+    bool is_strict = false;              ///< a socket cannot stop there, and is then left altogether
+  };
+
   /// Takes what a leg has collected.
   class Taker {
    public:
     virtual ~Taker() = default;
 
-    /// Comes after the batch is read, so that no stamp lies in the turn's future. Returns the turn's time.
+    /// Comes after the batch is read, so that no stamp lies in the turn's future. Returns the turn's time, or
+    /// the limit if that is earlier.
     virtual TrueTime begin_batch() = 0;
+    virtual Limit limit() const { return {}; }
 
     /// `at` is never() when the stamp is missing.
     virtual void arrived(Leg leg, const wire::Datagram& datagram, TrueTime at) = 0;
@@ -61,6 +69,12 @@ class MediaLeg {
 
   /// The same for a standby lane, which never calls watch(). It may leave out what the first lane has finished with.
   virtual Haul collect_as_standby(Taker& taker) = 0;
+
+  /// For either lane, from every source, and leaving nothing out.
+  virtual Haul collect_all(Taker& taker) = 0;
+
+  /// After a batch: when the oldest packet arrived that is still waiting, or never(). Zero if the leg cannot tell.
+  virtual TrueTime oldest_unread() = 0;
 
   /// For a standby lane: when the oldest packet arrived that the first lane has yet to finish with, or never().
   /// Empty if the leg cannot tell, and so must be collected from in any case.

@@ -45,10 +45,23 @@ Haul MemoryMediaLeg::collect(std::span<const pollfd> polled, Taker& taker) {
 Haul MemoryMediaLeg::collect_as_standby(Taker& taker) {
   ports::MemoryLink* link = links_.get().link.get();
   if (link == nullptr) return {};
+  link->second_media_reader().skip_committed();
+  return collect_all(taker);
+}
+
+Haul MemoryMediaLeg::collect_all(Taker& taker) {
+  ports::MemoryLink* link = links_.get().link.get();
+  if (link == nullptr) return {};
+  if (!is_standby_) return read(link->in().media, taker);
   ports::FrameReader& reader = link->second_media_reader();
-  reader.skip_committed();
   reader.commit();  // so that a first lane which wakes up does not free what this one is reading
   return read(reader, taker);
+}
+
+TrueTime MemoryMediaLeg::oldest_unread() {
+  ports::MemoryLink* link = links_.get().link.get();
+  if (link == nullptr) return TrueTime::never();
+  return (is_standby_ ? link->second_media_reader() : link->in().media).next_time();
 }
 
 std::optional<TrueTime> MemoryMediaLeg::oldest_left_by_first_lane() {

@@ -33,6 +33,8 @@ class MemoryMediaLeg final : public MediaLeg {
   TrueTime watch(std::vector<pollfd>& watched) override;
   Haul collect(std::span<const pollfd> polled, Taker& taker) override;
   Haul collect_as_standby(Taker& taker) override;
+  Haul collect_all(Taker& taker) override;
+  TrueTime oldest_unread() override;
   std::optional<TrueTime> oldest_left_by_first_lane() override;
   void set_alarm(TrueTime at) override;
   TrueTime alarm() const override;

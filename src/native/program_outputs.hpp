@@ -41,6 +41,8 @@ class ProgramOutputs {
     return outputs_.all()[output]->sound.is_overwritten(sample);
   }
 
+  bool is_muted(media::SampleTime sample) const { return sample.n >= muted_from_ && sample.n < muted_until_; }
+
   const DisplayRings& displays() const { return displays_; }
 
  private:

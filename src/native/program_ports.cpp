@@ -35,6 +35,10 @@ void ProgramPorts::set_level(media::OutputId output, media::OutputLevel level, b
   outputs.set_level(output, level, is_ramped, count());
 }
 
+void ProgramPorts::set_muted(bool muted, media::SampleTime from) {
+  if (user_ != User::recorder) outputs.set_muted(muted, from);
+}
+
 void ProgramPorts::set_time(recording::WordClock::Tick tick) {
   if (tick.reading != ShowTime{}) count_ahead_ = Duration{tick.reading.ns - tick.at.ns};
 }
@@ -106,7 +110,7 @@ bool ProgramConverters::play(const media::Block& block) {
 
 media::SampleTime ProgramConverters::set_muted(bool muted, media::SampleTime from) {
   from = rest_.set_muted(muted, from);
-  ports_->outputs.set_muted(muted, from);
+  ports_->set_muted(muted, from);
   return from;
 }
 

@@ -24,6 +24,7 @@ class ProgramPorts {
 
   void follow(const control::NodeSettings& settings);
   void set_level(media::OutputId output, media::OutputLevel level, bool is_ramped);
+  void set_muted(bool muted, media::SampleTime from);  ///< for want of a lock, which does not reach a take
   void set_time(recording::WordClock::Tick tick);
   void set_map(SampleMap map);
   void set_clock_status(const timing::ClockStatus& status);

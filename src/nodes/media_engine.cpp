@@ -47,7 +47,7 @@ void MediaEngine::publish() {
 }
 
 StandbyEngine& MediaEngine::add_standby(platform::MediaPlatform& platform) {
-  standby_ = std::make_unique<StandbyEngine>(platform, player_.patches_posted(), batch_, mutes_when_unlocked_);
+  standby_ = std::make_unique<StandbyEngine>(platform, player_.patches_posted(), player_.hold(), batch_, mutes_when_unlocked_);
   standby_->set_latency(receiver_.latency());
   receiver_.add_standby(standby_->player());
   return *standby_;
@@ -129,6 +129,14 @@ bool MediaEngine::is_of_a_feed(Leg leg, const wire::Datagram& datagram, LocalTim
     least_margin_ = std::min(least_margin_, feed->least_buffer());
   }
   return is_taken;
+}
+
+platform::Hold MediaEngine::hold() {
+  media::ChangeHold& hold = player_.hold();
+  const LocalTime from = hold.from();
+  if (from == LocalTime::never()) return {};
+  hold.note_margin(last_margin_);
+  return {from, hold.patience() - converters_.sound_system().output, !feeds_.empty()};
 }
 
 LocalTime MediaEngine::run() {
@@ -223,11 +231,10 @@ ShowTime MediaEngine::next_on_grid(ShowTime due) const {
 }
 
 media::HandOver MediaEngine::play(media::Block block) {
-  if (muted_ == true) return media::HandOver::muted;
   block.unlocked |= player_.clock().is_unlocked() || player_.clock().is_off_course();
   least_margin_ = std::min(least_margin_, block.fire_time() - player_.clock().now() + waited_);
   // A block that a sound card refuses may still sound on the outputs that the card has.
-  if (meters_outputs_.get()) block.meter->measure(block);
+  if (meters_outputs_.get() && muted_ != true) block.meter->measure(block);
   if (!converters_.play(block)) return media::HandOver::too_late;
   return media::HandOver::played;
 }

@@ -24,10 +24,13 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
   void on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) override;
   void foresee(std::span<const Bytes> payloads) override { player_.foresee(payloads); }
   LocalTime run() override;
+  platform::Hold hold() override;
+  void read_until(LocalTime time) override { player_.read_until(time); }
+  void note_stall(LocalTime from) override { player_.note_stall(from); }
   void expect_rest(Duration rest) override { player_.expect_rest(rest); }
   void send_on(const platform::WakeGrid& grid) override { grid_ = grid; }
   void forecast(Forecast& forecast) override;
-  Duration take_least_margin() override { return std::exchange(least_margin_, Duration::max()); }
+  Duration take_least_margin() override { return last_margin_ = std::exchange(least_margin_, Duration::max()); }
 
   // The rest is for control.
 
@@ -74,6 +77,7 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
   ShowTime next_on_grid(ShowTime due) const;
 
   media::HandOver play(media::Block block) override;
+  ShowTime heard_until() const override { return player_.clock().heard_until(); }
   bool takes_groups() const override { return converters_.takes_groups(); }
   bool admits(const media::Stream& stream, Leg leg, wire::Ipv4 address, std::optional<std::uint32_t> tag) override {
     return source_keys_.admit(stream, leg, address, tag);
@@ -111,6 +115,7 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
   std::optional<bool> muted_;  ///< as the converters were last told
   Duration waited_{};          ///< by the present packet, since it arrived
   Duration least_margin_ = Duration::max();
+  Duration last_margin_ = Duration::max();  ///< of the turn before
   platform::WakeGrid grid_;
   std::vector<std::shared_ptr<Running>> senders_;
   std::vector<std::shared_ptr<media::FeedInput>> feeds_;  ///< of those senders

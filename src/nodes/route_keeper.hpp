@@ -60,6 +60,10 @@ class RouteKeeper final : private control::Playout, private control::TableObserv
     const std::int64_t renumbering = media::samples_in(renumbering_);
     return receiver_.patch(routes, from - renumbering) + renumbering;
   }
+  void expect_patch(std::optional<media::SampleTime> from) override {
+    receiver_.expect_patch(from ? std::optional(*from - media::samples_in(renumbering_)) : std::nullopt);
+  }
+  LocalTime heard_until() const override { return receiver_.heard_until(); }
   void set_lacks_table(bool lacks) override { receiver_.set_lacks_table(lacks); }
   void begin_regardless(const media::Route& route) override { receiver_.begin_regardless(route); }
   void report_wait(const media::Route& route, media::SampleSpan stamps) override;

@@ -29,6 +29,12 @@ void StandbyEngine::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTi
   for (const auto& feed : feeds_.get()) feed->take_as_standby(leg, datagram);
 }
 
+platform::Hold StandbyEngine::hold() {
+  const LocalTime from = hold_.from();
+  if (from == LocalTime::never()) return {};
+  return {from, hold_.patience() - platform_.converters().sound_system().output, !feeds_.get().empty()};
+}
+
 LocalTime StandbyEngine::run() {
   const media::MediaClock& clock = player_.clock();
   if (streams_.update()) feeds_.update();
@@ -86,6 +92,7 @@ void StandbyEngine::send_overdue(const Stream& stream, ShowTime now) {
 
 media::HandOver StandbyEngine::play(media::Block block) {
   const media::MediaClock& clock = player_.clock();
+  // Only the first lane mutes the outputs.
   if (clock.is_unlocked() && mutes_when_unlocked_.get()) return media::HandOver::muted;
   block.unlocked = clock.is_unlocked() || clock.is_off_course();
   return platform_.converters().play(block) ? media::HandOver::played : media::HandOver::too_late;

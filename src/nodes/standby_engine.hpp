@@ -1,6 +1,7 @@
 // The media engine's second lane: it looks in now and then, and sends and plays whatever the first lane has left.
 #pragma once
 
+#include "media/change_hold.hpp"
 #include "media/standby_player.hpp"
 #include "nodes/sending.hpp"
 
@@ -16,8 +17,9 @@ class StandbyEngine final : public platform::MediaTask, private media::StandbyPl
   };
 
   StandbyEngine(platform::MediaPlatform& platform, const Shared<std::uint64_t>& patches_posted,
-                const SendBatch& first_lanes_batch, const Relaxed<bool>& mutes_when_unlocked)
+                const media::ChangeHold& hold, const SendBatch& first_lanes_batch, const Relaxed<bool>& mutes_when_unlocked)
       : platform_(platform),
+        hold_(hold),
         first_lane_sent_(first_lanes_batch.last_full()),
         mutes_when_unlocked_(mutes_when_unlocked),
         player_(patches_posted, *this) {}
@@ -26,6 +28,8 @@ class StandbyEngine final : public platform::MediaTask, private media::StandbyPl
   void on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) override;
   void foresee(std::span<const Bytes> payloads) override { player_.foresee(payloads); }
   LocalTime run() override;
+  platform::Hold hold() override;
+  bool is_covering() const override { return player_.clock().local_now() < takeover_ends_ + 2 * interval(); }
   void send_on(const platform::WakeGrid& grid) override { grid_ = grid; }
 
   // For control.
@@ -46,6 +50,7 @@ class StandbyEngine final : public platform::MediaTask, private media::StandbyPl
 
   platform::MediaPlatform& platform_;
   SendBatch batch_{platform_, media::FeedInput::Lane::standby};
+  const media::ChangeHold& hold_;
   const Relaxed<ShowTime>& first_lane_sent_;
   const Relaxed<bool>& mutes_when_unlocked_;
   Relaxed<Duration> latency_;

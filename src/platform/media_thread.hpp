@@ -35,6 +35,13 @@ class MediaPlatform {
   virtual void wake_control() = 0;
 };
 
+/// A lane leaves the packets that arrive after `from` unread, for `patience` at most. See media::ChangeHold.
+struct Hold {
+  LocalTime from = LocalTime::never();
+  Duration patience{};
+  bool is_brief = false;  ///< some packets cannot wait, so it holds only just after a stall of the lane itself
+};
+
 /// A turn is begin_turn(), any number of on_datagram() calls, and then run().
 class MediaTask {
  public:
@@ -49,6 +56,18 @@ class MediaTask {
 
   /// Says when it next needs a turn.
   virtual LocalTime run() = 0;
+
+  /// Before each turn.
+  virtual Hold hold() { return {}; }
+
+  /// Until the next call, packets that arrived after `time` may be waiting unread. Never, once the lane has caught up.
+  virtual void read_until(LocalTime /*time*/) {}
+
+  /// After begin_turn(): the lane has read nothing since `from`.
+  virtual void note_stall(LocalTime /*from*/) {}
+
+  /// True of a standby that has lately done the first lane's work. That lane may then have lost packets unread.
+  virtual bool is_covering() const { return false; }
 
   /// The turn after this one comes within `rest` in any case, so what can be done early need not ask for its own.
   virtual void expect_rest(Duration /*rest*/) {}

@@ -16,6 +16,8 @@ class Playout {
 
   virtual void prepare(std::span<const media::Route> routes) = 0;
   virtual media::SampleTime patch(std::span<const media::Route> routes, media::SampleTime from) = 0;
+  virtual void expect_patch(std::optional<media::SampleTime> /*from*/) {}
+  virtual LocalTime heard_until() const { return LocalTime::never(); }
   virtual void set_lacks_table(bool /*lacks*/) {}
   virtual void begin_regardless(const media::Route& route) = 0;
   virtual bool patched() const = 0;

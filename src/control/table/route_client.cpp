@@ -139,6 +139,7 @@ LocalTime RouteClient::run(LocalTime now, const std::optional<Timeline>& clock) 
 
   const auto sample = clock ? std::optional(media::sample_at(clock->show_time(now))) : std::nullopt;
   attachment_.time_answers(now);
+  if (clock) switcher_.catch_up(now, *clock);
   next_run_ = runner_.run(now, sample);
   next_run_ = std::min(next_run_, follow_table(now, sample));
   next_run_ = std::min(next_run_, player_.drive_outputs(now));

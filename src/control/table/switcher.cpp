@@ -52,6 +52,16 @@ void Switcher::renumber(std::int64_t samples) {
   if (samples < 0) last_.cues_until = last_.cues_until + samples;
 }
 
+void Switcher::catch_up(LocalTime now, const Timeline& clock) {
+  if (last_.serial == 0) return;
+  for (const Armed& cue : armed_) {
+    const LocalTime due = clock.local_time(media::time_of(cue.at));
+    if (cue.at <= last_.cues_until || due > now || due <= playout_.heard_until()) continue;
+    join(cue.at, now);
+    patch(cue.at, now);
+  }
+}
+
 LocalTime Switcher::run(LocalTime now, const std::optional<Timeline>& clock) {
   if (!table_) return LocalTime::never();
   tails_.note_latency(playout_.latency(), now);
@@ -63,6 +73,9 @@ LocalTime Switcher::run(LocalTime now, const std::optional<Timeline>& clock) {
   }
   if (held_.serial != last_.serial && playout_.patched()) take_hold(now);
   LocalTime next = advance(now, *clock);
+  const auto cue = std::ranges::upper_bound(armed_, std::max(last_.cues_until, media::sample_at(clock->show_time(now))),
+                                            {}, &Armed::at);
+  playout_.expect_patch(cue != armed_.end() ? std::optional(cue->at) : std::nullopt);
   if (held_.serial != last_.serial)
     next = std::min(next, std::max(clock->local_time(media::time_of(last_.from)), now + kPoll));
   return std::min(next, prove(now));
@@ -282,9 +295,13 @@ Switcher::Proof Switcher::proof_of(StreamKey stream) const {
   return found == watched_.end() ? Proof{} : found->second.proof;
 }
 
+/// After a stall, later packets may be waiting unread.
+bool Switcher::is_recent(const media::Stream& stream, std::optional<LocalTime> arrival, LocalTime now) const {
+  return arrival && std::clamp(playout_.heard_until(), now - playout_.latency(), now) - *arrival <= lately(stream);
+}
+
 bool Switcher::arriving(const media::Stream& stream, Leg leg, LocalTime now) const {
-  const auto last = playout_.last_arrival(stream, leg);
-  return last && now - *last <= lately(stream);
+  return is_recent(stream, playout_.last_arrival(stream, leg), now);
 }
 
 int Switcher::legs_arriving(const media::Stream& stream, LocalTime now) const {
@@ -294,7 +311,7 @@ int Switcher::legs_arriving(const media::Stream& stream, LocalTime now) const {
 /// Its sender may have died just before the change, so only a later packet counts.
 bool Switcher::has_come(const media::Stream& stream, LocalTime now) const {
   const auto last = std::max(playout_.last_arrival(stream, Leg::red), playout_.last_arrival(stream, Leg::blue));
-  return last >= changed_at_ && now - *last <= lately(stream);
+  return last >= changed_at_ && is_recent(stream, last, now);
 }
 
 bool Switcher::has_awaited_stream_come(LocalTime now) const {

@@ -41,6 +41,9 @@ class Switcher {
   /// Counts the calls of follow().
   std::uint64_t revision() const { return revision_; }
 
+  /// Before the table fires its cues. Those that passed in a stall keep their samples, if the engine has waited.
+  void catch_up(LocalTime now, const Timeline& clock);
+
   /// Says when it next needs to run.
   LocalTime run(LocalTime now, const std::optional<Timeline>& clock);
 
@@ -104,6 +107,7 @@ class Switcher {
   void take_hold(LocalTime now);
   LocalTime prove(LocalTime now);
   int legs_arriving(const media::Stream& stream, LocalTime now) const;
+  bool is_recent(const media::Stream& stream, std::optional<LocalTime> arrival, LocalTime now) const;
   bool arriving(const media::Stream& stream, Leg leg, LocalTime now) const;
   bool has_come(const media::Stream& stream, LocalTime now) const;
   bool has_awaited_stream_come(LocalTime now) const;
