@@ -63,13 +63,8 @@ class Claims {
 
   /// For a standby, before it claims `packet`: keeps what that would forget, since the first lane may have yet to ask.
   void make_room_for(PacketNumber packet) {
-    const std::uint64_t word = word_of(packet).get();
-    const auto age = static_cast<std::int32_t>(number_of(packet) - static_cast<std::uint32_t>(word >> 32));
-    if (word == 0 || age <= 0) return;
-    const PacketNumber first = (packet / kPacketsInWord - age) * kPacketsInWord;
-    for (PacketNumber old = first; old < first + kPacketsInWord; ++old) {
-      if (fate_in(word, old) == Fate::played) forgotten_->add(old);
-    }
+    if (group_) group_->claims.keep_forgotten(packet);
+    keep_forgotten(packet);
   }
 
   /// Of the packets that were so kept. See PlayedSpans::first_within().
@@ -119,6 +114,16 @@ class Claims {
   static Fate fate_in(std::uint64_t word, PacketNumber packet) {
     return has_forgotten(word, packet) ? Fate::missed
                                        : static_cast<Fate>(renewed(word, packet) >> shift_of(packet) & 3);
+  }
+
+  void keep_forgotten(PacketNumber packet) {
+    const std::uint64_t word = word_of(packet).get();
+    const auto age = static_cast<std::int32_t>(number_of(packet) - static_cast<std::uint32_t>(word >> 32));
+    if (word == 0 || age <= 0) return;
+    const PacketNumber first = (packet / kPacketsInWord - age) * kPacketsInWord;
+    for (PacketNumber old = first; old < first + kPacketsInWord; ++old) {
+      if (fate_in(word, old) == Fate::played) forgotten_->add(old);
+    }
   }
 
   bool change(PacketNumber packet, Fate from, Fate to) {

@@ -35,6 +35,18 @@ TEST_F(Armed, ARecallIsNotCalledSupersededBecauseTheStoreLostItsTables) {
   EXPECT_EQ(outcome_of_recall(), Outcome::acknowledged);
 }
 
+TEST_F(Armed, ARecallKeepsItsSampleAtARackThatStallsAcrossIt) {
+  model.node(0).engine_waits = true;
+  model.run_for(*recall.at - 200ms - model.show_time());
+  model.node(0).frozen = true;
+  model.run_for(500ms);
+  model.node(0).frozen = false;
+  run_past_its_time();
+  EXPECT_EQ(playing(0), Feeds{stereo(2, 1)});
+  EXPECT_EQ(model.node(0).last_switch, model.node(1).last_switch);
+  EXPECT_EQ(outcome_of_recall(), Outcome::acknowledged);
+}
+
 /// The rack takes an armed change, and is off at its time. Before it has proved the change, it is given an edit that
 /// was made before that time.
 class AnEditBeneathAFiredChange : public AtTheDesk {

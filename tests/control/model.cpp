@@ -287,12 +287,17 @@ void Model::Node::send(Leg leg, Uid to, Bytes datagram) {
 void Model::Node::prepare(std::span<const media::Route>) {}
 
 media::SampleTime Model::Node::patch(std::span<const media::Route> routes, media::SampleTime from) {
-  from = std::max({from, model_.stamp() + 1, patches_.empty() ? from : patches_.back().first});
+  const media::SampleTime unplayed = std::min(model_.stamp() + 1, expected_.value_or(model_.stamp() + 1));
+  from = std::max({from, unplayed, patches_.empty() ? from : patches_.back().first});
   Feeds feeds;
   for (const media::Route& route : routes) feeds.push_back(feed_of(route));
   if (feeds != (patches_.empty() ? playing_ : patches_.back().second)) last_switch = from;
   patches_.emplace_back(from, std::move(feeds));
   return from;
+}
+
+LocalTime Model::Node::heard_until() const {
+  return expected_ ? now() + (media::time_of(*expected_) - model_.show_time()) - 1ms : LocalTime::never();
 }
 
 const Feeds& Model::Node::playing() {

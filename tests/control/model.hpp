@@ -130,6 +130,7 @@ struct Model::Node final : private Outlet, private Playout {
   Storage& disk;
   PerLeg<bool> cut;
   bool frozen = false;
+  bool engine_waits = false;  ///< before an expected patch, as a lane does
   KeyStore key_store;
   std::size_t rejected = 0;
   media::SampleTime last_switch;
@@ -166,6 +167,8 @@ struct Model::Node final : private Outlet, private Playout {
   wire::Ipv4 address_of(Uid node, Leg) const override { return model_.addresses[node]; }
   void prepare(std::span<const media::Route> routes) override;
   media::SampleTime patch(std::span<const media::Route> routes, media::SampleTime from) override;
+  void expect_patch(std::optional<media::SampleTime> from) override { expected_ = engine_waits ? from : std::nullopt; }
+  LocalTime heard_until() const override;
   void begin_regardless(const media::Route&) override {}
   void set_output(media::OutputId output, const OutputSettings& its, bool) override { settings[output] = its; }
   void set_tone(media::OutputId output, const media::Tone& tone) override { tones[output] = tone; }
@@ -184,6 +187,7 @@ struct Model::Node final : private Outlet, private Playout {
   Feeds playing_;
   std::deque<std::pair<media::SampleTime, Feeds>> patches_;
   PerLeg<std::optional<LocalTime>> arrived_;
+  std::optional<media::SampleTime> expected_;
 };
 
 }  // namespace corvane::control::test

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/random.hpp"
+#include "evidence/forms.hpp"
 #include "lanes/fake_threads.hpp"
 #include "native/media_lane.hpp"
 #include "nodes/wide_desk.hpp"
@@ -44,8 +45,9 @@ class Rack final : nodes::QuietPlatform, media::ReceiverActions {
  public:
   explicit Rack(const Night& night) : night_(night) {
     for (const Leg leg : kLegs) {
-      const ports::JackOptions smallest_rings{.address = wire::Ipv4::of(10, 1, 0, 7), .bits_per_second = 1};
-      jacks_[leg] = ports::Jack::open(jack_of(leg), smallest_rings).value();
+      ports::JackOptions options{.address = wire::Ipv4::of(10, 1, 0, 7)};
+      if (night.has_small_rings) options.bits_per_second = 1;
+      jacks_[leg] = ports::Jack::open(jack_of(leg), options).value();
     }
     network_ = native::NodeNetwork::open({{jack_of(Leg::red), jack_of(Leg::blue)}, {}}).value();
     const native::MediaLane::Parts parts{show_, numbers_, nullptr, *network_, files_, nullptr, crystal_, false};

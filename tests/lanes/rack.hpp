@@ -39,6 +39,7 @@ struct Night {
   Duration length = 1s;
   double loss = 0;  ///< on each leg
   bool mutes_when_unlocked = false;
+  bool has_small_rings = false;  ///< for a fifth of a second of all the streams, in place of two seconds
 
   enum Thread : std::uint8_t { kFirstLane = 1, kStandby = 2, kControl = 4, kAll = 7 };
   int stalled = 0;

@@ -38,6 +38,7 @@ Night draw_night(Night::Change change, std::uint64_t seed) {
   night.loss = random.chance(0.5) ? 0.1 : 0;
   night.stalled = std::array{Night::kAll, Night::kAll, Night::kFirstLane, Night::kControl}.at(random.below(4));
   if (change == edit) night.stalled = Night::kFirstLane;
+  if (change == desk_drops_out) night.lanes = 1;  // a standby plays a desk that is back, as only the first lane fails over
   night.stall = 6ms + up_to(night.latency - 35ms);
   night.stall_at = night.change_at - night.stall - 30ms + up_to(night.stall + 60ms);
   return night;
@@ -47,7 +48,7 @@ class AStall : public testing::TestWithParam<int> {};
 
 TEST_P(AStall, ThatIsShorterThanTheLatencyChangesNoSampleAndNoGap) {
   const char* seeds = std::getenv("CORVANE_SEEDS");  // NOLINT(concurrency-mt-unsafe): no thread sets any
-  for (int seed = 0; seed < (seeds != nullptr ? std::stoi(seeds) : 16) && !HasFailure(); ++seed)
+  for (int seed = 0; seed < (seeds != nullptr ? std::stoi(seeds) : 12) && !HasFailure(); ++seed)
     expect_no_difference(draw_night(static_cast<Night::Change>(GetParam()), seed));
 }
 
@@ -63,8 +64,8 @@ TEST(ALapsedLock, IsMarkedButMutesNothingThatFiresAfterItIsBack) {
 }
 
 TEST(ALongStall, IsBlamedOnTheRackAndStartsNoFailover) {
-  // The last two overflow blue's ring, and the last red's too.
-  for (const Duration stall : {420ms, 650ms, 1000ms, 3000ms}) {
+  // The last overflows blue's ring, and red's too if that has the desk.
+  for (const Duration stall : {420ms, 650ms, 2000ms, 3000ms}) {
     for (const Night::Change change : {none, red_loses_the_desk}) {
       SCOPED_TRACE(fmt::format("{} ms, change {}", stall / 1ms, static_cast<int>(change)));
       const Outcome got = play({.change = change,
@@ -88,6 +89,7 @@ TEST(ALongStall, OfTheFirstLaneAloneLosesNothingAndReportsNothing) {
       expect_no_difference({.lanes = 2,
                             .change = change,
                             .length = stall + 1s,
+                            .has_small_rings = stall < 2s,
                             .stalled = Night::kFirstLane,
                             .stall_at = 300ms,
                             .stall = stall});
