@@ -115,6 +115,7 @@ class MediaLane final : public platform::MediaThread,
   void note_stall();
   void fall_behind(TrueTime read_until);
   TrueTime held_at() const;
+  void hold_standby();
   void follow_hold(LocalTime last);
   Haul read_backlog();
   Haul read_slice();

@@ -27,7 +27,7 @@ constexpr Duration kProgressInterval = 20ms;
 void MediaLane::note_stall() {
   const TrueTime began = std::exchange(stalled_after_, witness_.now() + kShortestStall) - kShortestStall;
   backlog_.woke = witness_.now();
-  if (is_standby_) return;
+  if (is_standby_) return hold_standby();
   fall_behind(std::min(began, turn_began_) - kUsualWait);
   backlog_.progress = {witness_.now(), backlog_.heard};
   task_->note_stall(crystal_.read(std::min(began, backlog_.heard + kUsualWait)));
@@ -50,14 +50,17 @@ TrueTime MediaLane::held_at() const {
   return crystal_.when(hold_.from);
 }
 
+void MediaLane::hold_standby() {
+  const TrueTime held = held_at();
+  is_held_ = held != TrueTime::never();
+  limit_ = {held, is_held_};
+}
+
 // A hold that has just ended may have left its patch to be taken.
 void MediaLane::follow_hold(LocalTime last) {
   begin_batch();
-  const TrueTime held = held_at();
-  if (is_standby_) {
-    is_held_ = held != TrueTime::never();
-    limit_ = {held, is_held_};
-  } else if (held != TrueTime::never() || (last <= now() && last != hold_.from)) {
+  if (is_standby_) return hold_standby();
+  if (held_at() != TrueTime::never() || (last <= now() && last != hold_.from)) {
     fall_behind(turn_began_ - kUsualWait);
     limit_.is_strict = true;
   }

@@ -202,9 +202,9 @@ class Rack final : nodes::QuietPlatform, media::ReceiverActions {
   void gap(const media::Stream& stream, const media::Gap& gap) override {
     const media::Cadence cadence(stream.format);
     const auto last = cadence.first_from(kFirstSample + samples_in(night_.length - night_.latency - 100ms));
-    const auto packets = static_cast<int>(std::min(gap.first + gap.packets, last) - gap.first);
+    const std::int64_t samples = cadence.stamp(std::min(gap.first + gap.packets, last)) - cadence.stamp(gap.first);
     const char* cause = evidence::words(gap.cause).at(static_cast<std::size_t>(gap.cause));
-    if (packets > 0) outcome_.gap_packets[fmt::format("{} {}", gap.output, cause)] += packets;
+    if (samples > 0) outcome_.gap_samples[fmt::format("{} {}", gap.output, cause)] += samples;
   }
 
   void route_stats(const media::Stream& /*stream*/, const media::RouteStats& stats) override {

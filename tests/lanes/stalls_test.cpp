@@ -24,7 +24,7 @@ void expect_no_difference(const Night& night) {
   const Outcome got = play(night);
   ASSERT_THAT(wanted.heard, Each(testing::Not(IsEmpty())));
   EXPECT_EQ(got.heard, wanted.heard);
-  EXPECT_EQ(got.gap_packets, wanted.gap_packets);
+  EXPECT_EQ(got.gap_samples, wanted.gap_samples);
   EXPECT_EQ(got.is_on_backup, wanted.is_on_backup);
 }
 
@@ -75,7 +75,7 @@ TEST(ALongStall, IsBlamedOnTheRackAndStartsNoFailover) {
                                 .stall_at = 400ms,
                                 .stall = stall});
       EXPECT_FALSE(got.is_on_backup);
-      EXPECT_THAT(got.gap_packets, ElementsAre(Key("0 overrun"), Key("2 overrun"), Key("3 overrun")));
+      EXPECT_THAT(got.gap_samples, ElementsAre(Key("0 overrun"), Key("2 overrun"), Key("3 overrun")));
       EXPECT_EQ(got.blamed.blue, 0U);
       EXPECT_EQ(got.blamed.red > 0, change == red_loses_the_desk);
     }
@@ -101,7 +101,7 @@ TEST(AStalledControl, HoldsNoPacketForLongerThanItCanWait) {
   const Outcome got =
       play({.change = cue_of_another_source, .length = 2s, .stalled = Night::kControl, .stall_at = 400ms, .stall = 1s});
   EXPECT_THAT(got.silent, Each(0ns));
-  EXPECT_THAT(got.gap_packets, IsEmpty());
+  EXPECT_THAT(got.gap_samples, IsEmpty());
 }
 
 }  // namespace

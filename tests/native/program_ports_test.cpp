@@ -203,6 +203,18 @@ TEST(ProgramOutputs, GiveNoToneWhileTheirDeviceIsMutedForWantOfLock) {
   EXPECT_TRUE(taken[999] != 0 && taken[2000] != 0);
 }
 
+TEST(ProgramPorts, OfARecorderIgnoreAMuteForWantOfLock) {
+  for (const ProgramPorts::User user : {ProgramPorts::User::recorder, ProgramPorts::User::program}) {
+    ProgramPorts ports(user);
+    ports.outputs.grow_to(1, false);
+    ports.set_muted(true, kNow);
+    EXPECT_TRUE(ports.outputs.play({{kMono}, kPacket, kNow, kNow, std::vector<std::uint8_t>(144, 1)}));
+    std::int32_t sample = 0;
+    ports.outputs.take_audio(0, kNow, 1, &sample, 1);
+    EXPECT_EQ(sample != 0, user == ProgramPorts::User::recorder);
+  }
+}
+
 TEST(ProgramPorts, OfARecorderIgnoreTheCrewsMuteAndMarkARestores) {
   constexpr std::int32_t kPlayed = 0x01010100;
   const auto taken_under = [](ProgramPorts::User user, media::OutputLevel level) {

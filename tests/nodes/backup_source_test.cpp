@@ -208,6 +208,25 @@ TEST(ABackupSource, StaysAfterTwentyMillisecondsAndNotAfterNineteen) {
   }
 }
 
+TEST(ABackupSource, StaysAfterTwentyMillisecondsThoughTheFirstComesLaterThanItDoes) {
+  for (const Duration lag : {10ms, 30ms, 100ms}) {
+    for (const auto& [until, heard] : {std::pair(29ms, "a10 b19 a371"), {30ms, "a10 b390"}, {80ms, "a10 b390"}}) {
+      Amplifier amplifier({48, 48}, 200ms);
+      amplifier.networks[0] = lacking(10ms, until, lag);
+      EXPECT_EQ(amplifier.play(400ms), heard) << lag / 1ms;
+    }
+  }
+}
+
+// What the first source has played by then stays.
+TEST(ABackupSource, StaysAfterTwentyMillisecondsThoughItComesLaterThanTheFirst) {
+  for (const auto& [until, heard] : {std::pair(29ms, "a10 b19 a371"), std::pair(80ms, "a10 b70 a50 b270")}) {
+    Amplifier amplifier({48, 48}, 200ms);
+    amplifier.networks = {lacking(10ms, until), lacking({}, {}, 100ms)};
+    EXPECT_EQ(amplifier.play(400ms), heard);
+  }
+}
+
 TEST(ABackupSource, IsSelectedThoughTheCardLacksSomeOfTheRoutesOutputs) {
   for (const Duration until : {29ms, 30ms}) {
     Amplifier amplifier;
