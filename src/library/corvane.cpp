@@ -186,7 +186,7 @@ int corvane_receive_picture(corvane_device* device, int output, int64_t after, c
   // The pictures from before a jump forward would otherwise be given a second time, under their new samples.
   const media::SampleTime last =
       std::max(map.count({std::clamp<std::int64_t>(after, 0, kEndOfTime)}), ports.mapped_from());
-  const native::DisplayRings& displays = ports.outputs.displays();
+  const auto& displays = ports.outputs.displays();
   auto found = displays.first_after(output, last);
   while (found.second && ports.outputs.is_muted(found.second->shown))
     found = displays.first_after(output, found.second->shown);

@@ -1,0 +1,13 @@
+# A mute for want of a lock silenced the wrong samples, and a take
+
+**Seen.** A rack with `mute_when_unlocked` that stalled for 600 ms at 1.5 s lost all of that, a latency later, when it was locked again. One that recorded while unlocked made a silent take.
+
+**Found by.** An independent test.
+
+**Cause.** The engine threw away each packet that it read while unlocked, whenever that was to sound, and before a recorder saw it.
+
+**Fix.** That test is deleted. The outputs already muted as they fired, and a program's displays now do too. A recorder's ports are not muted.
+
+**Test.** `ALapsedLock.IsMarkedButMutesNothingThatFiresAfterItIsBack` and `ProgramPorts.OfARecorderIgnoreAMuteForWantOfLock`.
+
+**Cost.** Sound returns with the lock, and not a latency later. Its first latency is marked unlocked.
