@@ -30,6 +30,8 @@ These were weighed by reading, and only the chosen one was built.
 ## Wrong guesses
 
 - A standby read the hold once in each turn. When it stalled in the middle of one, it played 4 ms past the change. The sweep found that in 3 nights of about 1,200.
+- A device with `mute_when_unlocked` was to hand every packet over, and leave muting to the outputs. But what it places while its time is wrong would sound for a latency once the lock is back,
+  and the checker counted 3.5 s of echo. It now withholds packets once a mute has lasted for a latency.
 - The standby's record of old claims left out its route's group. A delay changed in a stall of 5 s then reported 205 packets that had played.
 
 ## What it costs
@@ -52,4 +54,3 @@ A stall of control across a change now makes the lanes wait, by up to the least 
 - A standby does not fail over. While the first lane is stalled or behind, it plays a first source that has come back.
 - A socket cannot be read up to a time, so without a packet ring the legs are in order only to 64 packets.
 - A real loss within a stall of more than the latency is called an `overrun`.
-- A program or card that shares a mute for want of a lock now has up to one latency of marked sound as soon as the lock is back. It had silence.

@@ -6,8 +6,8 @@
 
 **Cause.** The engine threw away each packet that it read while unlocked, whenever that was to sound, and before a recorder saw it.
 
-**Fix.** That test is deleted. The outputs already muted as they fired, and a program's displays now do too. A recorder's ports are not muted.
+**Fix.** It withholds packets only once the mute has lasted for a latency, and never if it records. The outputs already muted as they fired, and a program's displays now do too. A recorder's ports are not muted.
 
 **Test.** `ALapsedLock.IsMarkedButMutesNothingThatFiresAfterItIsBack` and `ProgramPorts.OfARecorderIgnoreAMuteForWantOfLock`.
 
-**Cost.** Sound returns with the lock, and not a latency later. Its first latency is marked unlocked.
+**Cost.** What came in a short loss of lock sounds afterwards, marked unlocked.

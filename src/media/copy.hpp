@@ -24,7 +24,6 @@ struct Copy {
   bool shares_time = false;    ///< sender and receiver both know show time, or their times may have been founded as one
   Duration clock_error{};      ///< how far the receiver's own estimate may be from its leader's time
   Duration parted_for{};       ///< while `just_parted`: since one end was renumbered
-  bool is_muted = false;       ///< the outputs are, for want of a lock
   Bytes datagram{};            ///< all of it, unless the stream is foreign
 
   /// `packet` is in the sender's count.

@@ -55,10 +55,6 @@ class MediaClock {
   ShowTime heard_until() const { return show_time_of(read_until_); }
   LocalTime local_heard_until() const { return std::min(read_until_, local_now_); }
 
-  /// Whether the outputs are muted for want of a lock.
-  void set_muted(bool is_muted) { is_muted_ = is_muted; }
-  bool is_muted() const { return is_muted_; }
-
   /// Until then there is no show time, and nothing is sent or played.
   bool is_set() const { return is_set_; }
 
@@ -79,7 +75,6 @@ class MediaClock {
  private:
   ClockMapping mapping_;
   bool is_set_ = false;
-  bool is_muted_ = false;
   LocalTime local_now_;
   LocalTime read_until_ = LocalTime::never();
   ShowTime now_;

@@ -67,7 +67,6 @@ Copy MergedStream::moved(const Copy& copy, Duration shift) const {
   Copy other = Copy::place(cadence_, latency_, copy.leg, sent, shift, copy.arrived, copy.content);
   other.senders_latency = copy.senders_latency;
   other.follows_others = copy.follows_others;
-  other.is_muted = copy.is_muted;
   return other;
 }
 
@@ -178,7 +177,7 @@ inline bool MergedStream::merge_in(const Copy& copy, ShowTime now) {
   if (!outcome.is_to_play) return in_time;
 
   newest_ = std::max(newest_, copy.packet);
-  if (play(copy, now) && !copy.is_muted) alignment_.note_sound(copy.stamp, now);
+  if (play(copy, now)) alignment_.note_sound(copy.stamp, now);
   return true;
 }
 

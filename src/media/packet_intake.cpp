@@ -140,7 +140,6 @@ Verdict PacketIntake::on_datagram(Leg leg, const wire::Datagram& datagram, Local
   }
   copy.senders_latency = senders_latency;
   copy.datagram = datagram.payload;
-  copy.is_muted = clock_.is_muted();
   copy.follows_others = opened->follows_others;
   copy.clock_error = clock_.quality().error;
   copy.shares_time = clock_.has_the_only_time() && !opened->renumbering.is_adrift && !opened->renumbering.age;
@@ -204,7 +203,6 @@ Verdict PacketIntake::take_foreign(Subscription& subscription, Leg leg, const wi
     Copy copy =
         Copy::place(cadence, subscription.merged.latency(), leg, packet, shift, clock_.show_time_of(arrived), content);
     if (latency_.is_in_doubt(clock_.now() + clock_.renumbering().total)) copy.senders_latency = -1ms;
-    copy.is_muted = clock_.is_muted();
     offer(subscription, copy, arrived);
   }
   if (subscription.lanes && subscription.lanes->foreign)

@@ -46,14 +46,13 @@ class Player {
   /// For a StandbyPlayer.
   const Shared<std::uint64_t>& patches_posted() const { return fence_.posted; }
 
+  Duration latency() const { return latency_; }
+
   /// How far ahead the outputs are muted, so that an undelayed one fires all that it was given before.
   Duration mute_notice() const { return std::min(latency_, kMuteNotice); }
 
   /// From the sample `from` on, the outputs do not fire what they have been given; or else they do again.
-  void note_muted(bool muted, SampleTime from) {
-    clock_.set_muted(muted);
-    sweeper_.note_muted(muted, from);
-  }
+  void note_muted(bool muted, SampleTime from) { sweeper_.note_muted(muted, from); }
 
  private:
   friend class Receiver;

@@ -104,7 +104,8 @@ void SourcePair::before_first_plays(const Copy& copy) {
   // A first source that comes later than the backup has a hole which the backup had filled before it fell silent.
   if (copy.stamp >= first_until_ + samples_in(kFailOverAfter) && first_until_ != SampleTime{} && !returned_ &&
       can_fail_over()) [[unlikely]] {
-    if (const auto found = failure_within({first_until_, copy.stamp})) failed_ = std::min(failed_.value_or(*found), *found);
+    if (const auto found = failure_within({first_until_, copy.stamp}))
+      failed_ = std::min(failed_.value_or(*found), *found);
   }
   if (failed_ && copy.stamp >= *failed_ && can_fail_over()) {
     wait_for_backlog(copy, *failed_);

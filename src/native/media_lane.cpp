@@ -247,7 +247,7 @@ void MediaLane::take_turn(bool has_rested) {
     follow_hold(last);
   Haul all;
   for (const Leg leg : kLegs) {
-    all += !is_standby_    ? legs_[leg]->collect(std::span(watched_).subspan(1), *this)
+    all += !is_standby_   ? legs_[leg]->collect(std::span(watched_).subspan(1), *this)
            : is_covering_ ? legs_[leg]->collect_all(*this)
                           : legs_[leg]->collect_as_standby(*this);
   }

@@ -36,7 +36,7 @@ void ProgramPorts::set_level(media::OutputId output, media::OutputLevel level, b
 }
 
 void ProgramPorts::set_muted(bool muted, media::SampleTime from) {
-  if (user_ != User::recorder) outputs.set_muted(muted, from);
+  if (!is_recorder()) outputs.set_muted(muted, from);
 }
 
 void ProgramPorts::set_time(recording::WordClock::Tick tick) {

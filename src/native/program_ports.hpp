@@ -18,6 +18,7 @@ class ProgramPorts {
 
   explicit ProgramPorts(User user) : user_(user) {}
 
+  bool is_recorder() const { return user_ == User::recorder; }
   bool supplies_inputs() const { return user_ == User::program; }
 
   // For the node.
@@ -82,6 +83,7 @@ class ProgramConverters final : public platform::Converters {
   Duration capture_delay(const media::Stream& stream) const override;
   control::SoundSystem sound_system() const override { return rest_.sound_system(); }
   bool play(const media::Block& block) override;
+  bool keeps_muted_sound() const override { return ports_->is_recorder(); }
   media::SampleTime set_muted(bool muted, media::SampleTime from) override;
   std::optional<ShowTime> read_clock() override { return rest_.read_clock(); }
   std::optional<media::SampleSpan> take_outage(media::SampleTime now) override { return rest_.take_outage(now); }

@@ -145,6 +145,7 @@ class StreamInputs final : public platform::Converters {
   Duration capture_delay(const media::Stream& stream) const override { return rest_.capture_delay(stream); }
   bool play(const media::Block& block) override { return rest_.play(block); }
   bool takes_groups() const override { return rest_.takes_groups(); }
+  bool keeps_muted_sound() const override { return rest_.keeps_muted_sound(); }
   media::SampleTime set_muted(bool muted, media::SampleTime from) override { return rest_.set_muted(muted, from); }
   std::optional<ShowTime> read_clock() override { return rest_.read_clock(); }
   std::optional<media::SampleSpan> take_outage(media::SampleTime now) override { return rest_.take_outage(now); }

@@ -47,7 +47,8 @@ void MediaEngine::publish() {
 }
 
 StandbyEngine& MediaEngine::add_standby(platform::MediaPlatform& platform) {
-  standby_ = std::make_unique<StandbyEngine>(platform, player_.patches_posted(), player_.hold(), batch_, mutes_when_unlocked_);
+  standby_ =
+      std::make_unique<StandbyEngine>(platform, player_.patches_posted(), player_.hold(), batch_, mutes_when_unlocked_);
   standby_->set_latency(receiver_.latency());
   receiver_.add_standby(standby_->player());
   return *standby_;
@@ -111,6 +112,8 @@ void MediaEngine::begin_turn(LocalTime now) {
   if (!clock.is_set() || std::exchange(muted_, muted) == muted) return;
   const ShowTime from = clock.now() + (muted ? player_.mute_notice() : 0ns);
   player_.note_muted(muted, converters_.set_muted(muted, media::sample_at(from)));
+  // A lock that lapses in a stall is back before the waiting packets are to fire. After a longer loss they are suspect.
+  withholds_from_ = muted && !converters_.keeps_muted_sound() ? clock.now() + player_.latency() : ShowTime::never();
 }
 
 void MediaEngine::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
@@ -231,6 +234,7 @@ ShowTime MediaEngine::next_on_grid(ShowTime due) const {
 }
 
 media::HandOver MediaEngine::play(media::Block block) {
+  if (player_.clock().now() >= withholds_from_) return media::HandOver::muted;
   block.unlocked |= player_.clock().is_unlocked() || player_.clock().is_off_course();
   least_margin_ = std::min(least_margin_, block.fire_time() - player_.clock().now() + waited_);
   // A block that a sound card refuses may still sound on the outputs that the card has.

@@ -17,7 +17,8 @@ class StandbyEngine final : public platform::MediaTask, private media::StandbyPl
   };
 
   StandbyEngine(platform::MediaPlatform& platform, const Shared<std::uint64_t>& patches_posted,
-                const media::ChangeHold& hold, const SendBatch& first_lanes_batch, const Relaxed<bool>& mutes_when_unlocked)
+                const media::ChangeHold& hold, const SendBatch& first_lanes_batch,
+                const Relaxed<bool>& mutes_when_unlocked)
       : platform_(platform),
         hold_(hold),
         first_lane_sent_(first_lanes_batch.last_full()),

@@ -70,6 +70,9 @@ class Converters {
   /// `from`, unless a sound card has already taken it.
   virtual media::SampleTime set_muted(bool /*muted*/, media::SampleTime from) { return from; }
 
+  /// Whether blocks are wanted even while the outputs are muted, as by a recorder.
+  virtual bool keeps_muted_sound() const { return false; }
+
   /// These two act on an output as it fires, and so also on samples that it has been given already. They are for
   /// control. The change begins at once, and is ramped unless the device has only just taken the output over.
   virtual void set_level(media::OutputId /*output*/, media::OutputLevel /*level*/, bool /*is_ramped*/) {}

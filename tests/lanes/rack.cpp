@@ -17,8 +17,8 @@ namespace corvane::lanes {
 namespace {
 
 using enum Night::Change;
-using media::SampleTime;
 using media::samples_in;
+using media::SampleTime;
 
 constexpr TrueTime kStart{nodes::kNoon.ns};
 constexpr SampleTime kFirstSample = media::sample_at(ShowTime{kStart.ns});
@@ -216,13 +216,15 @@ class Rack final : nodes::QuietPlatform, media::ReceiverActions {
     fired.resize(samples_in(night_.length));
     Sound last;
     for (std::int64_t n = 0; n < std::ssize(fired); ++n) {
-      const auto covers = [&](media::SampleSpan it) { return it.from <= kFirstSample + n && kFirstSample + n < it.until; };
+      const auto covers = [&](media::SampleSpan it) {
+        return it.from <= kFirstSample + n && kFirstSample + n < it.until;
+      };
       const Sound sound = std::ranges::any_of(muted_, covers) ? Sound{} : fired[n];
       if (sound == Sound{} && !outcome_.heard[output].empty()) outcome_.silent[output] += Duration{1s} / 48'000;
       if (std::exchange(last, sound) == sound) continue;
-      outcome_.heard[output].push_back(fmt::format("{}+{:g}ms from {:g}ms",
-                                                   sound == Sound{} ? "silence" : kNames.at(sound.source),
-                                                   static_cast<double>(sound.offset) / 48, static_cast<double>(n) / 48));
+      outcome_.heard[output].push_back(
+          fmt::format("{}+{:g}ms from {:g}ms", sound == Sound{} ? "silence" : kNames.at(sound.source),
+                      static_cast<double>(sound.offset) / 48, static_cast<double>(n) / 48));
     }
   }
 

@@ -53,9 +53,9 @@ struct Outcome {
 
   /// Runs of samples, as "desk+200ms from 300ms": the source, and how long after its capture it fired.
   std::array<std::vector<std::string>, kOutputs> heard;
-  std::array<Duration, kOutputs> silent{};  ///< since its first sound
-  std::map<std::string, std::int64_t> gap_samples;   ///< by output and cause
-  PerLeg<std::uint64_t> blamed{};           ///< packets that were counted as lost or late
+  std::array<Duration, kOutputs> silent{};          ///< since its first sound
+  std::map<std::string, std::int64_t> gap_samples;  ///< by output and cause
+  PerLeg<std::uint64_t> blamed{};                   ///< packets that were counted as lost or late
   bool is_on_backup = false;
   bool is_marked = false;  ///< any block, as unlocked
 };

@@ -38,7 +38,8 @@ Night draw_night(Night::Change change, std::uint64_t seed) {
   night.loss = random.chance(0.5) ? 0.1 : 0;
   night.stalled = std::array{Night::kAll, Night::kAll, Night::kFirstLane, Night::kControl}.at(random.below(4));
   if (change == edit) night.stalled = Night::kFirstLane;
-  if (change == desk_drops_out) night.lanes = 1;  // a standby plays a desk that is back, as only the first lane fails over
+  if (change == desk_drops_out)
+    night.lanes = 1;  // a standby plays a desk that is back, as only the first lane fails over
   night.stall = 6ms + up_to(night.latency - 35ms);
   night.stall_at = night.change_at - night.stall - 30ms + up_to(night.stall + 60ms);
   return night;
