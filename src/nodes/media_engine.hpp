@@ -112,9 +112,9 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
   Relaxed<bool> mutes_when_unlocked_;
   Relaxed<bool> meters_outputs_;
   Relaxed<bool> meters_inputs_;
-  std::optional<bool> muted_;  ///< as the converters were last told
+  std::optional<bool> muted_;                    ///< as the converters were last told
   ShowTime withholds_from_ = ShowTime::never();  ///< while they are muted
-  Duration waited_{};          ///< by the present packet, since it arrived
+  Duration waited_{};                            ///< by the present packet, since it arrived
   Duration least_margin_ = Duration::max();
   Duration last_margin_ = Duration::max();  ///< of the turn before
   platform::WakeGrid grid_;
