@@ -164,23 +164,6 @@ void allow_the_quieter_during_restores(const CheckContext& context, const Rack& 
   if (setting == Setting::mute) for_each_edit(context, rack.node, output, Setting::restore_ends, allow);
 }
 
-/// An output that a restore has muted may stay so, at its old gain, until what it had been given has played out.
-template <class Values>
-void allow_the_tails_of_restores(const CheckContext& context, const Rack& rack, std::int64_t output, Setting setting,
-                                 const Spans& muted, Values& allowed) {
-  Duration tail{};
-  for (const Rack::Spell& spell : rack.spells) {
-    if (spell.feed.feeds(output))
-      tail = std::max(tail, spell.latency + Duration{1s} * spell.feed.delay_samples / media::kSampleRate);
-  }
-  for (const auto& [time, settings] : rack.settings) {
-    if (!settings.contains(output) || !settings.at(output).is_restoring || end_of(time) >= context.history.end())
-      continue;
-    const TrueTime end = first_clear(context.history.node(rack.node).frozen, end_of(time), tail + kLatestChange);
-    allowed[settings.at(output)[setting]] += muted & between(end_of(time), end);
-  }
-}
-
 bool is_quieter(Setting setting, std::int32_t one, std::int32_t other) {
   return setting == Setting::mute ? one > other : setting == Setting::gain && one < other;
 }
@@ -318,7 +301,6 @@ void LevelJudge::judge_output(const Rack& rack, std::int64_t output, const Spans
   const Spans stale = (boxes_[rack.node].unconfirmed & rack.expected.behind()) - rack.sounded_though_told;
   const auto kept = context_.kept_tables.find(rack.node);
   const bool may_have_any = kept != context_.kept_tables.end() && kept->second.from_store;
-  const Spans muted = values_of(rack.node, output, Setting::mute, Ramps::counted)[1];
   for (const Setting setting : kAudible) {
     Values allowed;
     for (const auto& [time, settings] : rack.settings)
@@ -334,7 +316,6 @@ void LevelJudge::judge_output(const Rack& rack, std::int64_t output, const Spans
     if (setting == Setting::mute) allowed[1] += early_mutes(rack, output);
     excuse_allowed("early-mute");
     if (setting != Setting::polarity) allow_the_quieter_during_restores(context_, rack, output, setting, allowed);
-    if (setting != Setting::polarity) allow_the_tails_of_restores(context_, rack, output, setting, muted, allowed);
     excuse_allowed("restore-level");
     for (auto& [value, times] : allowed) {
       if (value == 0 || may_have_any) times += stale;

@@ -13,7 +13,12 @@ bool is_one_of(const evidence::Fact& fact) {
   return (std::holds_alternative<Kinds>(fact) || ...);
 }
 
+/// Its last patch is the restore itself, and alone lifts mutes.
 bool is_a_step_of_a_restore(const Request& request) {
+  const auto lifts_mutes = [](const auto& it) {
+    return std::ranges::count(it.second, control::Setting::restore_ends, &evidence::Adjusted::setting) > 0;
+  };
+  if (request.restores) return request.is_apply() || std::ranges::none_of(request.settings, lifts_mutes);
   return !request.settings.empty() && request.settings.begin()->second.front().setting > control::Setting::tone;
 }
 
@@ -32,6 +37,10 @@ void give_retries_their_settings(std::deque<Request>& requests) {
       std::erase_if(request.settings, [&](const auto& it) { return !known.contains(it.first); });
     known.insert(request.settings.begin(), request.settings.end());
     if (!request.is_retry()) continue;
+    // Each try of a restore's early patch is worked out afresh, and may leave a receiver's settings alone.
+    for (const auto& [receiver, edits] : request.edits) {
+      if (request.restores) request.settings.try_emplace(receiver);
+    }
     request.settings.insert(known.begin(), known.end());
     for (auto& [receiver, settings] : request.retried_settings) settings = request.settings.at(receiver);
     if (!request.settled.empty())
@@ -129,7 +138,7 @@ bool Requests::is_pending(const Request& request) const {
   const auto refused = refused_again_.find(request.head.request);
   if (request.closed != TrueTime::never()) return false;
   // Its client waits for the restore's patch, and drops an earlier step that is lost and no longer needed.
-  if (request.restores ? request.is_apply() : is_a_step_of_a_restore(request)) return false;
+  if (is_a_step_of_a_restore(request)) return false;
   // A late copy with a ticket is dropped if the leader forgets it.
   if (request.asked.ticket && last_words_.contains(request.head.request)) return false;
   // One with no order was only being refused again, by a controller that then lost the lead.

@@ -456,6 +456,26 @@ bool has_a_new_uid(const CheckContext& context, NodeId cables, NodeId place, Ver
           std::ranges::any_of(context.requests.applies(), restores_it));
 }
 
+namespace {
+
+/// Another sender, other inputs or another file. The evidence does not say which file a stream plays.
+bool may_give_another_sound(const CheckContext& context, const Request& apply, StreamId stream) {
+  const Lineage::Version* made = context.lineage.find(apply.version);
+  const Lineage::Version* before = nullptr;
+  for (const Lineage::Version* it : context.lineage.all()) {
+    if (made && made->ancestors.contains(it->id) && (!before || it->ancestors.size() > before->ancestors.size()))
+      before = it;
+  }
+  if (!before || !context.versions.at(before->show).streams.contains(stream)) return true;
+  const StreamId was = context.versions.at(before->show).streams.at(stream);
+  const StreamId is = context.versions.at(apply.head.scene).streams.at(stream);
+  if (context.versions.channels_of(was) == 0) return false;
+  return was != is || !before->card_inputs.contains(was) || !made->card_inputs.contains(is) ||
+         before->card_inputs.at(was) != made->card_inputs.at(is);
+}
+
+}  // namespace
+
 bool is_born_again(const CheckContext& context, VersionId earlier, VersionId later, Lineage::Thing thing) {
   const Lineage& lineage = context.lineage;
   const Lineage::Version* from = lineage.find(earlier);
@@ -469,7 +489,8 @@ bool is_born_again(const CheckContext& context, VersionId earlier, VersionId lat
     if (!lineage.includes(later, apply->version) || lineage.includes(earlier, apply->version)) return false;
     const ShowVersion& between = context.versions.at(apply->head.scene);
     const bool has_it = thing.is_stream ? between.streams.contains(thing.number) : between.nodes.contains(thing.number);
-    return !has_it || apply->head.deed == Deed::reset || (from && apply->head.deed == Deed::keep);
+    return !has_it || apply->head.deed == Deed::reset || (from && apply->head.deed == Deed::keep) ||
+           (apply->restores && thing.is_stream && may_give_another_sound(context, *apply, thing.number));
   });
 }
 

@@ -32,7 +32,8 @@ Spans without_a_version_for(const CheckContext& context, NodeId cables);
 /// a new name takes in no box for its `was`.
 bool knows_the_box(const CheckContext& context, evidence::VersionId version, NodeId node);
 
-/// Whether `thing` is another one in `later`. Only a removal, `show reset` or `show keep` can bring that about.
+/// Whether `thing` is another one in `later`. Only a removal, `show reset` or `show keep` can bring that about, or a
+/// restore that gives a stream another sound.
 bool is_born_again(const CheckContext& context, evidence::VersionId earlier, evidence::VersionId later,
                    Lineage::Thing thing);
 

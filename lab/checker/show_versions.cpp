@@ -34,6 +34,7 @@ ShowVersions::ShowVersions(Report& report)
     std::optional<evidence::OtherSource> backup;
     if (route.media.backup) backup = {route.media.backup->stream.id, route.media.backup->first_channel};
     of_manifest_.routes[route.receiver].insert(Feed::of(route.media, route.media.stream.id, backup));
+    if (route.pins_delay) of_manifest_.pinned_delays.emplace(route.receiver, route.media.output);
   }
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
     of_manifest_.delays[node] = show.nodes[node].delay_samples;
@@ -75,7 +76,7 @@ bool ShowVersions::concerns(const evidence::Record& record) {
          holds_alternative<ShowForm>(fact) || holds_alternative<ShowNodeName>(fact) ||
          holds_alternative<AddedVoter>(fact) || holds_alternative<ShowDelay>(fact) ||
          holds_alternative<ShowNodeLatency>(fact) || holds_alternative<ShowRestored>(fact) ||
-         holds_alternative<Carries>(fact);
+         holds_alternative<Carries>(fact) || holds_alternative<ShowPinnedDelay>(fact);
 }
 
 void ShowVersions::hear(const evidence::Record& record) {
@@ -135,6 +136,10 @@ bool ShowVersions::note(const evidence::Record& record) {
                                },
                                [&](const evidence::ShowDelay& it) {
                                  versions_[it.show].delays[it.node] = it.delay_samples;
+                                 return true;
+                               },
+                               [&](const evidence::ShowPinnedDelay& it) {
+                                 versions_[it.show].pinned_delays.emplace(it.node, it.output);
                                  return true;
                                },
                                [&](const evidence::ShowMistake& it) {
@@ -269,9 +274,10 @@ std::int32_t ShowChange::delay_for(std::int64_t output, std::int32_t own, bool i
   const std::optional<Feed> is = route_in(to_);
   const std::int32_t earlier_default = from_.delay_of(receiver_);
   if (!is) return own == earlier_default && !is_named ? default_delay() : own;
-  if (was && was->delay_samples == is->delay_samples) return own;
-  if (is->delay_samples != default_delay() || (!was && is_a_dropped_routes)) return is->delay_samples;
-  // A route with the device's default names no delay, so it leaves the crew's, unless it has lost a delay of its own.
+  const bool names_one = to_.names_delay(receiver_, *is);
+  if (was && was->delay_samples == is->delay_samples && (!names_one || from_.names_delay(receiver_, *was))) return own;
+  if (names_one || (!was && is_a_dropped_routes)) return is->delay_samples;
+  // A route that names no delay leaves the crew's, unless it has lost a delay of its own.
   const std::int32_t earlier = was ? was->delay_samples : earlier_default;
   const bool is_same = was && was->stream == is->stream && was->shift == is->shift && channels_left(is->stream) > 0;
   return own == earlier || (is_same && earlier != earlier_default) ? is->delay_samples : own;

@@ -21,11 +21,15 @@ struct ShowVersion {
   std::optional<Duration> latency;              ///< unless it is the manifest's
   std::map<NodeId, std::set<Feed>> routes;
   std::map<NodeId, std::int32_t> delays;
+  std::set<std::pair<NodeId, std::int64_t>> pinned_delays;  ///< by each route's receiver and first output
   std::map<NodeId, Duration> own_latencies;
 
   AllowedRoutes patch_of(NodeId receiver) const;
   /// Of its outputs, until they are given another.
   std::int32_t delay_of(NodeId receiver) const { return delays.contains(receiver) ? delays.at(receiver) : 0; }
+  bool names_delay(NodeId receiver, const Feed& route) const {
+    return route.delay_samples != delay_of(receiver) || pinned_delays.contains({receiver, route.first});
+  }
 };
 
 /// When a node may be running each version.

@@ -11,10 +11,9 @@ void TableModel::Output::set(control::Setting setting, std::int32_t value) {
   using enum control::Setting;
   if (setting < tone) settings[setting] = static_cast<std::int16_t>(value);
   if (setting == restore_begins || (setting == restore_mutes && settings[mute] == 0)) last_restore = value;
-  if (setting == restore_mutes) std::tie(settings[mute], settings.is_restoring) = std::pair(1, true);
+  if (setting == restore_mutes) settings[mute] = 1;
   if (setting == mute) last_restore = 0;
   if (setting == restore_ends && last_restore == value) settings[mute] = 0;
-  if (settings[mute] == 0 || (setting == restore_ends && last_restore == 0)) settings.is_restoring = false;
 }
 
 Span TableModel::route_at(const Outputs& outputs, std::int64_t output) {

@@ -21,15 +21,15 @@ std::shared_ptr<const Backup> back_up(const control::ControllerApi& desk) {
 
 control::Reply restore(control::ControllerApi& desk, control::Request request, const Backup& backup) {
   if (!desk.leadership().leading || desk.may_have_old_show()) return {.outcome = control::Outcome::unavailable};
-  const Result<Restore> planned =
-      restore_of(backup, show::from_document(desk.show()->document).value(), boxes_heard_by(desk));
+  const Result<Restore> planned = restore_of(backup, show::from_document(desk.show()->document).value(),
+                                             boxes_heard_by(desk), snapshot_of(desk.devices(), desk.scenes()));
   Restore plan = planned.value_or(Restore{});
   plan.patch.purpose = std::get<control::Patch>(request.action).purpose;
   request.action = std::move(plan.patch);
   FileSteps steps{.request = std::move(request),
-                  .edit = std::move(plan.edit),
+                  .edit = plan.needs_edit ? std::optional(std::move(plan.edit)) : std::nullopt,
                   .base = desk.show()->version,
-                  .changed_streams = std::move(plan.changed_streams),
+                  .early = std::move(plan.early),
                   .mistake = planned ? "" : planned.error().message};
   return go_on(desk, steps).reply;
 }

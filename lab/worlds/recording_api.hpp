@@ -28,6 +28,13 @@ class RecordingApi final : public control::ControllerApi {
   Result<std::vector<control::Loss>> losses(const control::ApplyShow& apply) const override {
     return desk_.losses(apply);
   }
+  Result<std::vector<control::Loss>> check(const control::ApplyShow& apply) const override {
+    return desk_.check(apply);
+  }
+  std::uint64_t last_order() const override { return desk_.last_order(); }
+  std::vector<control::ReceiverOutputs> mutes_set_after(std::uint64_t after) const override {
+    return desk_.mutes_set_after(after);
+  }
   std::vector<control::Progress> pending_removals() const override { return desk_.pending_removals(); }
   std::vector<control::Fork> forks() const override { return desk_.forks(); }
   control::Ticket ticket() const override { return desk_.ticket(); }

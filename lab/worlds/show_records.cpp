@@ -113,9 +113,10 @@ std::vector<evidence::Fact> ShowRecords::facts_of(const show::Show& version, evi
     for (const show::Meaning& meaning : file->meanings)
       facts.emplace_back(evidence::ShowMistake{key, meaning.numbered});
   }
-  for (const auto& [receiver, route, foreign_backup] : version.all_routes()) {
+  for (const auto& [receiver, route, foreign_backup, pins_delay] : version.all_routes()) {
     const std::optional<NodeId> number = box_of(version.nodes[receiver], version);
     if (!number) continue;
+    if (pins_delay) facts.emplace_back(evidence::ShowPinnedDelay{key, *number, route.output});
     if (route.backup)
       facts.emplace_back(evidence::OtherSource{number_of(route.backup->stream), route.backup->first_channel});
     facts.emplace_back(evidence::ShowRoute{key, *number, route.output, route.channels, number_of(route.stream),

@@ -28,6 +28,8 @@ struct Lists {
   bool is_show_confirmed = false;
   patch_files::HeardBoxes heard;
   std::string store_trouble;
+  std::vector<control::Notice> notices;  ///< of the devices that take in a feed
+  std::uint64_t last_order = 0;
 };
 
 std::map<std::string, std::string> armed_scenes(const std::vector<control::ListedDevice>& devices) {
@@ -53,7 +55,9 @@ void with_plant(Service& service, const Call& call, bool needs_scenes, Routes ro
                                                desk.show_time(),
                                                has_confirmed_show(desk),
                                                patch_files::boxes_heard_by(desk),
-                                               why_none_can_confirm(desk)});
+                                               why_none_can_confirm(desk),
+                                               feed_notices(desk),
+                                               desk.last_order()});
     if (lists->store_trouble.empty() && !desk.forks().empty())
       lists->store_trouble = "the show has forked; run `corvane show keep`, or ask for an unconfirmed file";
     if (needs_scenes || !armed_scenes(lists->devices).empty()) lists->scenes = desk.scene_snapshot();
@@ -65,6 +69,8 @@ void with_plant(Service& service, const Call& call, bool needs_scenes, Routes ro
       LivePlant plant{running, patch_files::snapshot_of(lists->devices, lists->scenes.list()),
                       std::move(lists->announced), lists->time, lists->is_show_confirmed};
       plant.heard = std::move(lists->heard);
+      plant.heard.senders = patch_files::senders_of(running, lists->notices);
+      plant.last_order = lists->last_order;
       plant.store_trouble = lists->store_trouble;
       plant.armed_scenes = armed_scenes(lists->devices);
       for (const control::ListedDevice& device : lists->devices) {
@@ -95,6 +101,7 @@ struct Planned {
   bool has_own_id = false;
   std::optional<std::string> if_changes{};
   std::vector<std::string> switched_off{};
+  std::uint64_t asked_after = 0;
 };
 
 std::string digest_of(const std::vector<show::Difference>& changes) {
@@ -106,6 +113,12 @@ std::string digest_of(const std::vector<show::Difference>& changes) {
 
 /// That of the mutes is apart, since it no longer counts once a restore has begun.
 std::string digest_of(const FilePlan& plan) { return digest_of(plan.changes) + digest_of(plan.changes_of_mutes); }
+
+void answer_preview(const Call& call, const FilePlan& plan) {
+  std::vector<show::Difference> changes = plan.changes;
+  std::ranges::copy(plan.changes_of_mutes, std::back_inserter(changes));
+  call.answer({{"changes", view_of(changes)}, {"notes", plan.notes}, {"digest", digest_of(plan)}});
+}
 
 using Reader = Result<ReadFile> (*)(Object&, const std::string&);
 
@@ -121,6 +134,8 @@ Planned plan(Reader read, const Caller& caller, std::string_view body, const Liv
     planned.if_changes = object.text("if_changes");
     planned.plan = file->plan(plant, is_preview || planned.if_changes).map_error(in_file);
     planned.switched_off = object.names("switched_off");
+    planned.asked_after =
+        object.number<std::uint64_t>("asked_after", 0, std::uint64_t{1} << 53U).value_or(plant.last_order);
   });
   return planned;
 }
@@ -134,7 +149,8 @@ FileSteps steps_of(Planned planned) {
   return {.request = std::move(planned.request),
           .edit = std::move(plan.edit),
           .switched_off = std::move(planned.switched_off),
-          .changed_streams = std::move(plan.changed_streams),
+          .asked_after = planned.asked_after,
+          .early = std::move(plan.early),
           .unnamed_delays = std::move(plan.unnamed_delays),
           .mistake = planned.plan ? "" : planned.plan.error().message,
           .why_not_to_apply = shown && !shown->starts_with(digest_of(plan.changes)) ? kStale : "",
@@ -189,15 +205,18 @@ class FileChange {
       : service_(service), read_(read), previews_scenes_(previews_scenes) {}
 
   void preview(const Call& call, std::string_view body) {
-    with_plant(
-        service_, call, previews_scenes_, Routes::pending, planner(call, body, true),
-        [call](const Planned& planned, auto) {
-          if (!planned.plan) return call.refuse(422, planned.plan.error().message);
-          std::vector<show::Difference> changes = planned.plan->changes;
-          std::ranges::copy(planned.plan->changes_of_mutes, std::back_inserter(changes));
-          call.answer(
-              {{"changes", view_of(changes)}, {"notes", planned.plan->notes}, {"digest", digest_of(*planned.plan)}});
-        });
+    with_plant(service_, call, previews_scenes_, Routes::pending, planner(call, body, true),
+               [this, call](Planned planned, auto) {
+                 if (!planned.plan) return call.refuse(422, planned.plan.error().message);
+                 const auto plan = std::make_shared<FilePlan>(std::move(*planned.plan));
+                 if (!plan->check) return answer_preview(call, *plan);
+                 plan->check->switched_off = std::move(planned.switched_off);
+                 service_.ask_leader(
+                     call, [plan](control::ControllerApi& desk) { return desk.check(*plan->check); },
+                     [call, plan](const Result<std::vector<control::Loss>>& losses) {
+                       losses ? answer_preview(call, *plan) : call.refuse(422, losses.error().message);
+                     });
+               });
   }
 
   void carry_out(const Call& call, std::string_view body) {

@@ -4,7 +4,7 @@
 #include "api/request_body.hpp"
 #include "api/service.hpp"
 #include "api/time_of_day.hpp"
-#include "patch_files/restored_show.hpp"
+#include "patch_files/early_patch.hpp"
 #include "patch_files/sheet_patch.hpp"
 
 namespace corvane::api {
@@ -28,6 +28,13 @@ inline std::string why_none_can_confirm(const control::ControllerApi& desk) {
          ", so it cannot confirm that its copy is current; mend that, or ask for an unconfirmed file";
 }
 
+/// For patch_files::senders_of().
+inline std::vector<control::Notice> feed_notices(const control::ControllerApi& desk) {
+  std::vector<control::Notice> notices = desk.notices(std::nullopt);
+  std::erase_if(notices, [](const control::Notice& it) { return it.report.feeds.empty(); });
+  return notices;
+}
+
 /// The plant as the leader knew it at one moment.
 struct LivePlant {
   const show::Show& show;
@@ -39,7 +46,8 @@ struct LivePlant {
   patch_files::HeardBoxes heard;
   std::map<std::string, std::string> armed_scenes;  ///< each with the id of a request that has armed it
   TimeZone time_zone{};
-  std::string store_trouble{};  ///< see why_none_can_confirm()
+  std::string store_trouble{};   ///< see why_none_can_confirm()
+  std::uint64_t last_order = 0;  ///< of the log
 };
 
 /// Answers with what `write` makes of the plant, on another thread. It may throw BadRequest.
@@ -52,8 +60,9 @@ struct FilePlan {
   std::vector<show::Difference> changes;  ///< complete only for a preview
   std::vector<std::string> notes{};
   std::vector<show::Difference> changes_of_mutes{};  ///< which are not among `changes`
-  patch_files::ChangedStreams changed_streams{};     ///< this and the next are as in patch_files::FileSteps
-  patch_files::UnnamedDelays unnamed_delays{};
+  patch_files::UnnamedDelays unnamed_delays{};       ///< as in patch_files::FileSteps
+  std::optional<patch_files::EarlyPatch> early{};
+  std::optional<control::ApplyShow> check{};  ///< a preview fails if this would be refused
 };
 
 /// A file that has been read, and not yet compared with the plant.

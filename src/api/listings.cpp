@@ -3,6 +3,7 @@
 #include "api/labels.hpp"
 #include "api/service.hpp"
 #include "api/views.hpp"
+#include "patch_files/live_show.hpp"
 #include "show/export.hpp"
 #include "show/names.hpp"
 
@@ -227,34 +228,24 @@ void get_log(Service& service, const Call& call) {
   const std::uint64_t after = call.number("after", 0, std::numeric_limits<std::int64_t>::max());
   const std::uint64_t limit = call.number("limit", 1000, kLongestLogPage);
   service.ask_leader(
-      call, [=](ControllerApi& desk) { return std::pair(desk.log(after, limit), desk.ticket()); },
+      call, [=](ControllerApi& desk) { return std::tuple(desk.log(after, limit), desk.last_order(), desk.ticket()); },
       [call](const auto& known) {
-        const auto& [entries, ticket] = known;
+        const auto& [entries, last, ticket] = known;
         Json views = Json::array();
         for (const control::LogEntry& entry : entries) views.push_back(view_of(entry));
-        call.answer({{"entries", std::move(views)}, {"ticket", std::to_string(ticket)}});
+        call.answer({{"entries", std::move(views)}, {"last", last}, {"ticket", std::to_string(ticket)}});
       });
 }
 
 void get_export(Service& service, const Call& call) {
-  const auto answer = [&service, call](const std::tuple<Devices, bool, std::string>& known) {
-    const auto& [devices, is_show_confirmed, store_trouble] = known;
+  const auto answer = [&service, call](const auto& known) {
+    const auto& [devices, is_show_confirmed, store_trouble, notices] = known;
     if (!is_show_confirmed && !store_trouble.empty() && call.text("unconfirmed") != "true")
       return call.refuse(503, store_trouble);
-    show::Show live = service.show;
-    live.latency = live.written_latency.value_or(live.latency);
-    live.routes.clear();
-    live.foreign_routes.clear();
+    const show::Show live =
+        patch_files::live_show(service.show, devices, patch_files::senders_of(service.show, notices));
     std::string doubts;
     for (const control::ListedDevice& device : devices) {
-      for (const control::ListedRoute& route : device.live ? *device.live : device.routes) {
-        const show::Route listed{device.node, route.route, route.backup};
-        if (route.route.stream.dialect) {
-          live.foreign_routes.push_back({route.stream, listed});
-        } else {
-          live.routes.push_back(listed);
-        }
-      }
       if (device.live)
         doubts += fmt::format("# {} had changes pending: these are the routes it played.\n", device.name);
       const bool is_known = device.reconciled && (device.live || !device.has_pending_routes);
@@ -273,7 +264,7 @@ void get_export(Service& service, const Call& call) {
     call.responder->respond({200, {{"content-type", "application/toml"}}, doubts + show::to_toml_for_crew(live)});
   };
   const auto ask = [](ControllerApi& desk) {
-    return std::tuple(desk.devices(), has_confirmed_show(desk), why_none_can_confirm(desk));
+    return std::tuple(desk.devices(), has_confirmed_show(desk), why_none_can_confirm(desk), feed_notices(desk));
   };
   service.ask_about_show(call, ask, answer, call.text("unconfirmed") == "true");
 }

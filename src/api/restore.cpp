@@ -15,7 +15,7 @@ using patch_files::Backup;
 
 http::Response backup_file(const LivePlant& plant) {
   constexpr std::size_t kToTheSecond = 19;
-  Backup backup = backup_of(plant.show, plant.tables);
+  Backup backup = backup_of(plant.show, plant.tables, plant.heard.senders);
   backup.made = plant.time ? plant.time_zone.format(*plant.time).substr(0, kToTheSecond) : "an unknown time";
   backup.unheard = plant.unheard;
   if (!plant.is_show_confirmed && backup.unheard.empty()) backup.unheard = {"A keeper of the show"};
@@ -25,36 +25,37 @@ http::Response backup_file(const LivePlant& plant) {
 }
 
 Result<FilePlan> plan_restore(const Backup& backup, const LivePlant& plant, bool is_preview) {
-  return restore_of(backup, plant.show, plant.heard).and_then([&](patch_files::Restore restore) -> Result<FilePlan> {
-    std::vector<show::Difference> of_tables;
-    std::vector<show::Difference> of_mutes;
-    if (is_preview || !plant.armed_scenes.empty()) {
-      const patch_files::Snapshot live = renamed(plant.tables, restore);
-      of_tables = differences_but_mutes(live, backup.tables);
-      of_mutes = differences_of_mutes(live, backup.tables);
-    }
-    // The patch would be refused for this, but only after the show had gone back.
-    for (const show::Difference& it : of_tables) {
-      if (restore.edit && it.kind == "scene" && plant.armed_scenes.contains(it.name))
-        return fail("scene \"{}\" is armed by request {}: withdraw that first, or wait until it has switched", it.name,
-                    plant.armed_scenes.at(it.name));
-    }
-    FilePlan plan{std::move(restore.edit),
-                  std::move(restore.patch),
-                  std::move(restore.changes_of_show),
-                  {fmt::format("It was made at {:.40}.", backup.made)},
-                  std::move(of_mutes),
-                  std::move(restore.changed_streams)};
-    if (!plan.changed_streams.empty())
-      plan.notes.emplace_back("The outputs of a stream that gets another file, input or sender are muted meanwhile.");
-    std::ranges::move(of_tables, std::back_inserter(plan.changes));
-    std::ranges::move(restore.notes, std::back_inserter(plan.notes));
-    for (const std::string& name : backup.unheard)
-      plan.notes.push_back(name + " had not been heard then, so it may have held more.");
-    for (const std::string& name : plant.unheard)
-      plan.notes.push_back(name + " has not been heard, so more may change there.");
-    return plan;
-  });
+  return restore_of(backup, plant.show, plant.heard, plant.tables)
+      .and_then([&](patch_files::Restore restore) -> Result<FilePlan> {
+        std::vector<show::Difference> of_tables;
+        std::vector<show::Difference> of_mutes;
+        if (is_preview || !plant.armed_scenes.empty()) {
+          const patch_files::Snapshot live = renamed(plant.tables, restore);
+          of_tables = differences_but_mutes(live, backup.tables);
+          of_mutes = differences_of_mutes(live, backup.tables);
+        }
+        // The patch would be refused for this, perhaps after the show had gone back.
+        for (const show::Difference& it : of_tables) {
+          if (it.kind == "scene" && plant.armed_scenes.contains(it.name))
+            return fail("scene \"{}\" is armed by request {}: withdraw that first, or wait until it has switched",
+                        it.name, plant.armed_scenes.at(it.name));
+        }
+        FilePlan plan{restore.needs_edit ? std::optional(restore.edit) : std::nullopt,
+                      std::move(restore.patch),
+                      std::move(restore.changes_of_show),
+                      {fmt::format("It was made at {:.40}.", backup.made)},
+                      std::move(of_mutes)};
+        plan.early = std::move(restore.early);
+        if (restore.needs_edit || std::ranges::count(of_tables, "route", &show::Difference::kind) > 0)
+          plan.check = std::move(restore.edit);
+        std::ranges::move(of_tables, std::back_inserter(plan.changes));
+        std::ranges::move(restore.notes, std::back_inserter(plan.notes));
+        for (const std::string& name : backup.unheard)
+          plan.notes.push_back(name + " had not been heard then, so it may have held more.");
+        for (const std::string& name : plant.unheard)
+          plan.notes.push_back(name + " has not been heard, so more may change there.");
+        return plan;
+      });
 }
 
 Result<ReadFile> read_restore(Object& /*body*/, const std::string& bytes) {

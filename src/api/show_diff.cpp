@@ -33,8 +33,10 @@ Devices without(const std::vector<control::Loss>& losses, Devices devices) {
 
 Result<Json> changes_to(const show::Show& running, const show::Show& file, const Devices& devices) {
   return revise(running, file).map([&](const show::Show& next) {
-    return Json{{"changes", view_of(differences(running, next))},
-                {"live_differences", view_of(patch_files::differences_left_by_apply(running, next, devices))}};
+    const patch_files::LiveDifferences live = patch_files::live_differences(running, next, devices);
+    std::vector<show::Difference> changes = differences(running, next);
+    std::ranges::copy(live.delayed, std::back_inserter(changes));
+    return Json{{"changes", view_of(changes)}, {"live_differences", view_of(live.left)}};
   });
 }
 

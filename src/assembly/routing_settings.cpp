@@ -85,7 +85,9 @@ control::Plant plant_of(const show::Show& show) {
     plant.devices.push_back(device_of(show, node));
   }
   for (const show::Route& route : show.all_routes()) {
-    plant.devices[positions[route.receiver]].feeds.push_back(control::feed_of(route.media));
+    control::Plant::Device& device = plant.devices[positions[route.receiver]];
+    device.feeds.push_back(control::feed_of(route.media));
+    if (route.pins_delay) device.pinned_delays.push_back(route.media.output);
   }
   for (const show::Stream& stream : show.streams) {
     plant.streams.push_back(

@@ -425,6 +425,11 @@ Json ControllerClient::ask_once(const std::string& target) {
   return answer.is_object() ? answer : Json::object();
 }
 
+std::optional<std::uint64_t> ControllerClient::last_order() {
+  const Json last = ask_once("/api/v1/log?limit=1")["last"];
+  return last.is_number_unsigned() ? std::optional(last.get<std::uint64_t>()) : std::nullopt;
+}
+
 bool ControllerClient::has_been_taken() {
   if (id_.empty()) return false;
   const Json outcome = ask_once("/api/v1/requests/" + http::percent_encoded(id_) + "?wait_ms=0")["outcome"];

@@ -29,6 +29,11 @@ class ControllerClient {
   /// Whether the leader's log has a request under --id, so that sending it again starts nothing.
   bool has_been_taken();
 
+  /// The `order` of the newest entry in the leader's log. Empty unless a leader answers at once.
+  std::optional<std::uint64_t> last_order();
+
+  const std::vector<std::string>& switched_off() const { return switched_off_; }
+
   const Remote& remote() const { return remote_; }
 
   /// Those that --controller names.

@@ -60,6 +60,7 @@ bool is_told_to_go_on() {
 Result<Exit> send(Arguments& arguments, const std::string& path, const std::string& bytes, Json body) {
   ControllerClient& client = arguments.client;
   body.update({{"file", std::filesystem::path(arguments.file).filename().string()}, {"base64", http::base64(bytes)}});
+  if (!client.switched_off().empty()) body["switched_off"] = client.switched_off();
   if (arguments.only_preview || !client.wants_json()) {
     const bool asks = !arguments.is_agreed && isatty(STDIN_FILENO) != 0 && isatty(STDOUT_FILENO) != 0;
     const Result<Json> preview = client.post(path + "/preview", body);
@@ -120,11 +121,16 @@ Result<Exit> back_up(Arguments& arguments) {
 }
 
 Result<Exit> restore(Arguments& arguments) {
+  Json body = Json::object();
+  // A large file takes a while to read and to send, and a mute that is given meanwhile must stay.
+  if (arguments.show_file.empty() && !arguments.only_preview) {
+    if (const std::optional<std::uint64_t> order = arguments.client.last_order()) body["asked_after"] = *order;
+  }
   std::string bytes;
   return read_with(arguments.file, patch_files::kMostBackupBytes, bytes, patch_files::read_backup)
       .and_then([&](const patch_files::Backup& backup) {
         if (!arguments.show_file.empty()) return write_show(arguments, backup);
-        return send(arguments, "/api/v1/restore", bytes, Json::object());
+        return send(arguments, "/api/v1/restore", bytes, std::move(body));
       });
 }
 

@@ -29,10 +29,15 @@ struct Arguments {
   std::set<std::filesystem::path> exported;
 
   /// The file is read here, where its sites and its WAV files are.
-  Result<Json> body() const {
+  Result<Json> body() {
     // Only the controller knows whether the option is to replace `latency` or `rehearsal_latency`.
     show::LoadOptions for_apply = reading;
     for_apply.is_for_apply = true;
+    std::optional<Result<std::string>> running;
+    for_apply.plant_has_wav = [&](const std::filesystem::path& wav) {
+      if (!running) running = client.fetch_for_change("/api/v1/export?unconfirmed=true");
+      return *running && (*running)->find(show::wav_line(wav)) != std::string::npos;
+    };
     show::LoadOptions as_written = for_apply;
     as_written.latency.reset();
     Result<show::Show> loaded = show::load_show(file, as_written);

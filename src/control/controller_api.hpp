@@ -59,6 +59,7 @@ struct ListedOutput {
   bool is_pending = false;       ///< the receiver has not reported those settings yet
   std::uint32_t patched_by = 0;  ///< the tag_of() the last request to set its source
   bool is_mute_pending = false;  ///< it is listed as muted, but the receiver's table does not say so yet
+  bool has_named_delay = false;  ///< an edit gave it its delay, which therefore does not follow the device's
 };
 
 struct ListedDevice {
@@ -284,6 +285,9 @@ class ControllerApi {
   /// The routes for which an apply would be refused at this moment. It changes nothing.
   virtual Result<std::vector<Loss>> losses(const ApplyShow& apply) const = 0;
 
+  /// Why an apply would be refused at this moment, or else every route that it would remove. It changes nothing.
+  virtual Result<std::vector<Loss>> check(const ApplyShow& apply) const = 0;
+
   /// The receivers that an apply has removed, and that may still be playing.
   virtual std::vector<Progress> pending_removals() const = 0;
 
@@ -302,6 +306,12 @@ class ControllerApi {
 
   /// Up to `most` of the entries whose order is above `after`, oldest first.
   virtual std::vector<LogEntry> log(std::uint64_t after, std::size_t most) const = 0;
+
+  /// Of the log's newest entry.
+  virtual std::uint64_t last_order() const = 0;
+
+  /// The outputs that were muted or unmuted by the requests whose order is above `after`.
+  virtual std::vector<ReceiverOutputs> mutes_set_after(std::uint64_t after) const = 0;
 
   /// The latest status report of every node that has sent one, or of only one.
   virtual std::vector<Notice> notices(std::optional<NodeId> only) const = 0;

@@ -24,7 +24,7 @@ enum class Setting : std::uint8_t {
 
   // These too are only in edits. Their value is a tag, by which a restore lifts no mute that came after it began.
   restore_begins,  ///< gives its tag to each output that is muted. A mute or an unmute takes the tag away
-  restore_mutes,   ///< sets OutputSettings::is_restoring, and mutes and tags each output that is not muted
+  restore_mutes,   ///< mutes and tags each output that is not muted. Only in the stored queues of 0.2.0
   restore_ends,    ///< unmutes the outputs that have its tag
 };
 
@@ -36,12 +36,11 @@ inline constexpr std::int32_t kLongestSilenceSeconds = 3600;
 
 struct OutputSettings {
   std::array<std::int16_t, kKeptSettings> values{};
-  bool is_restoring = false;  ///< a restore has muted it, and has not ended
 
   std::int16_t& operator[](Setting setting) { return values[static_cast<std::size_t>(setting)]; }
   std::int16_t operator[](Setting setting) const { return values[static_cast<std::size_t>(setting)]; }
   media::OutputLevel level() const {
-    return {(*this)[Setting::mute] != 0, (*this)[Setting::polarity] != 0, (*this)[Setting::gain], is_restoring};
+    return {(*this)[Setting::mute] != 0, (*this)[Setting::polarity] != 0, (*this)[Setting::gain]};
   }
   bool operator==(const OutputSettings&) const = default;
 };

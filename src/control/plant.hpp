@@ -1,6 +1,7 @@
 // What the controller knows of the show: its devices and streams, and the links between them.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -44,6 +45,10 @@ struct Plant {
     std::optional<Duration> skew_window{};  ///< likewise
     FilePatching file_patching = FilePatching::changes;
     std::vector<StreamId> taken_in{};  ///< the foreign streams that it resamples
+    /// The first outputs of the `feeds` whose delay the file names, though it is `delay_samples` too.
+    std::vector<media::OutputId> pinned_delays{};
+
+    bool pins_delay(const Feed& feed) const { return std::ranges::count(pinned_delays, feed.outputs.first) > 0; }
   };
 
   struct Stream {

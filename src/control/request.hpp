@@ -147,6 +147,9 @@ struct ApplyShow {
   std::string side{};  ///< of `keep`: a box that runs the side to keep. If empty, the side that most boxes run
 
   std::vector<Label> labels{};  ///< that `file` was made to set. They are part of its purpose
+
+  /// Of a restore: a route for each stream that its patch will give each receiver. The links must have room for those.
+  std::vector<Edit> then_patched{};
 };
 
 /// A route that an apply would remove.

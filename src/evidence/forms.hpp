@@ -80,6 +80,7 @@ inline auto form(FedFrom& r)             { return Form("fed-from", r.version, r.
 inline auto form(Born& r)                { return Form("born", r.version, r.is_stream, r.number, r.birth); }
 inline auto form(Ordered& r)             { return Form("ordered", r.node, r.button, r.port); }
 inline auto form(ShowDelay& r)           { return Form("show-delay", r.show, r.node, r.delay_samples); }
+inline auto form(ShowPinnedDelay& r)     { return Form("show-pinned-delay", r.show, r.node, r.output); }
 inline auto form(SeparateStores&)        { return Form("separate-stores"); }
 inline auto form(Named& r)               { return Form("named", r.receiver, r.stream); }
 inline auto form(Included& r)            { return Form("include", r.receiver); }

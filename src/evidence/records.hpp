@@ -424,6 +424,13 @@ struct ShowDelay {
   std::int32_t delay_samples = 0;
 };
 
+/// The version's route from that output names its delay, though that is the node's too.
+struct ShowPinnedDelay {
+  NameKey show = 0;
+  NodeId node = 0;
+  media::OutputId output = 0;
+};
+
 struct ShowStream {
   NameKey show = 0;
   StreamId stream = 0;
@@ -612,7 +619,7 @@ using Fact =
                  Sealed, Muted, Missed, AddedVoter, Placed, KeptTable, KeptRoute, LeasedStore, control::TableChange,
                  Runs, Asked, KeepsDelay, ShowDelay, Leads, Descends, Born, Ordered, SeparateStores, KeptDelay, FedFrom,
                  LevelSet, ToneSet, Adjusted, KeepsDelays, KeptSetting, ShowNodeLatency, OtherSource, ShowRestored,
-                 SwitchedOff, Ticketed, Confirmed, Carries, StandsBy, Commanded>;
+                 SwitchedOff, Ticketed, Confirmed, Carries, StandsBy, Commanded, ShowPinnedDelay>;
 
 struct Record {
   TrueTime at;

@@ -20,7 +20,6 @@ struct OutputLevel {
   bool muted = false;  ///< silences a tone too
   bool inverted = false;
   Millibels gain = 0;
-  bool is_restoring = false;  ///< a restore has muted it, so its source may be one that nobody asked for
 
   bool operator==(const OutputLevel&) const = default;
 };

@@ -31,7 +31,7 @@ void ProgramPorts::follow(const control::NodeSettings& settings) {
 }
 
 void ProgramPorts::set_level(media::OutputId output, media::OutputLevel level, bool is_ramped) {
-  if (user_ == User::recorder) level.muted = level.is_restoring;
+  if (user_ == User::recorder) level.muted = false;
   outputs.set_level(output, level, is_ramped, count());
 }
 

@@ -6,6 +6,7 @@
 
 #include "media/description.hpp"
 #include "show/file/node_keys.hpp"
+#include "wire/address_text.hpp"
 
 namespace corvane::patch_files {
 namespace {
@@ -59,6 +60,22 @@ Json json_of(const control::ListedOutput& output) {
   if (output.delay_samples != 0) object["delay"] = output.delay_samples;
   for (std::size_t each = 0; each < control::kKeptSettings; ++each) {
     if (output.settings.values[each] != 0) object[control::kSettingWords[each]] = output.settings.values[each];
+  }
+  return object;
+}
+
+Json json_of(const FeedSenders& senders) {
+  Json object = Json::object();
+  for (const auto& [stream, addresses] : senders) object[stream] = {dotted(addresses.red), dotted(addresses.blue)};
+  return object;
+}
+
+Json named_delays_of(const Snapshot& tables) {
+  Json object = Json::object();
+  for (const auto& [receiver, outputs] : tables.outputs) {
+    for (std::size_t output = 0; output < outputs.size(); ++output) {
+      if (outputs[output].has_named_delay) object[receiver].push_back(output + 1);
+    }
   }
   return object;
 }
@@ -127,8 +144,34 @@ control::ListedOutput output_in(const Json& object) {
   return output;
 }
 
+FeedSenders senders_in(const Json& object) {
+  FeedSenders senders;
+  for (const auto& [stream, addresses] : object.get_ref<const Json::object_t&>()) {
+    for (const Leg leg : kLegs) {
+      const auto address = wire::parse_ipv4(addresses.at(leg == Leg::red ? 0 : 1).get<std::string>());
+      if (!address) throw Error{"a feed's sender has no address"};
+      senders[stream][leg] = *address;
+    }
+  }
+  return senders;
+}
+
+void read_named_delays(const Json& object, Snapshot& tables) {
+  for (const auto& [receiver, numbers] : object.get_ref<const Json::object_t&>()) {
+    if (!tables.outputs.contains(receiver)) throw Error{"a delay has an unknown receiver"};
+    std::vector<control::ListedOutput>& outputs = tables.outputs.at(receiver);
+    for (const Json& number : numbers)
+      outputs[number_in<std::size_t>(number, 1, static_cast<int>(outputs.size())) - 1].has_named_delay = true;
+  }
+}
+
 Backup backup_in(const Json& file) {
-  Backup backup{file.at("made"), file.at("show"), {}, file.at("unheard"), {}, file.at("checksum")};
+  Backup backup{.made = file.at("made"),
+                .show = file.at("show"),
+                .unheard = file.at("unheard"),
+                .senders = senders_in(file.value("senders", Json::object())),
+                .knows_named_delays = file.contains("named_delays"),
+                .checksum = file.at("checksum")};
   if (file.contains("as_written")) backup.as_written = as_written_in(file.at("as_written"));
   Snapshot& tables = backup.tables;
   std::size_t in_all = 0;
@@ -138,6 +181,7 @@ Backup backup_in(const Json& file) {
       throw Error{"a number of outputs is out of range"};
     for (const Json& output : outputs) tables.outputs[receiver].push_back(output_in(output));
   }
+  if (backup.knows_named_delays) read_named_delays(file.at("named_delays"), tables);
   tables.routes = routes_in(file.at("routes"), tables);
   for (const Json& scene : file.at("scenes"))
     tables.scenes.push_back({name_in(scene.at("name")), scene.at("receivers"), routes_in(scene.at("routes"), tables)});
@@ -157,8 +201,10 @@ std::string write_backup(const Backup& backup) {
   for (const control::SaveScene& scene : backup.tables.scenes)
     scenes.push_back(text_of(
         {{"name", json_of(scene.name)}, {"receivers", scene.receivers}, {"routes", json_of(scene.routes.value())}}));
-  const std::string written =
-      backup.as_written ? fmt::format("\"as_written\":{},\n", text_of(json_of(*backup.as_written))) : "";
+  std::string written = fmt::format("\"senders\":{},\n", text_of(json_of(backup.senders)));
+  if (backup.as_written) written += fmt::format("\"as_written\":{},\n", text_of(json_of(*backup.as_written)));
+  if (backup.knows_named_delays)
+    written += fmt::format("\"named_delays\":{},\n", text_of(named_delays_of(backup.tables)));
   const std::string rest = fmt::format(
       "\"made\":{},\n\"unheard\":{},\n\"show\":{},\n{}\"outputs\":{},\n\"routes\":{},\n\"scenes\":[\n{}]}}\n",
       text_of(backup.made), text_of(backup.unheard), text_of(backup.show), written, text_of(outputs),

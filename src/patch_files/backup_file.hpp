@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "base/result.hpp"
+#include "patch_files/feed_senders.hpp"
 #include "patch_files/snapshot.hpp"
 
 namespace corvane::patch_files {
@@ -31,10 +32,13 @@ struct AsWritten {
 struct Backup {
   std::string made;  ///< for people: when
   std::string show;  ///< as a show file, with its labels and the routes of its own file
-  Snapshot tables;
+  Snapshot tables{};
   std::vector<std::string> unheard{};     ///< receivers that may have held more than the store knew
   std::optional<AsWritten> as_written{};  ///< the first builds did not save this
-  std::string checksum{};                 ///< once it has been read
+  FeedSenders senders{};
+  /// False if an earlier build wrote it, which gave each route of `show` a delay and marked none in `tables` as named.
+  bool knows_named_delays = true;
+  std::string checksum{};  ///< once it has been read
 };
 
 std::string write_backup(const Backup& backup);

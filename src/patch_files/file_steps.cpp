@@ -1,7 +1,11 @@
 #include "patch_files/file_steps.hpp"
 
+#include <fmt/ranges.h>
+
 #include "control/show/losses.hpp"
 #include "control/table/edit.hpp"
+#include "show/document.hpp"
+#include "show/revise.hpp"
 
 namespace corvane::patch_files {
 namespace {
@@ -15,31 +19,11 @@ using control::Reply;
 using control::Setting;
 using Devices = std::vector<ListedDevice>;
 
-bool is_out_of_reach(const ListedDevice& device) { return !device.reachable.red && !device.reachable.blue; }
-bool is_restoring(const control::ListedOutput& output) { return output.settings.is_restoring; }
-
-/// All that the receiver's outputs play, may fail over to, or are armed to play.
-std::multimap<StreamId, control::Span> uses_at(const ListedDevice& device) {
-  std::multimap<StreamId, control::Span> uses;
-  const auto add = [&](const control::Feed& feed) {
-    uses.emplace(feed.stream, feed.outputs);
-    if (feed.backup) uses.emplace(feed.backup->stream, feed.outputs);
-  };
-  for (const auto* routes : {&device.routes, &device.outgoing}) {
-    for (const control::ListedRoute& listed : *routes) add(control::feed_of(listed.route));
-  }
-  for (const control::ListedCue& cue : device.cues) std::ranges::for_each(cue.change.added, add);
-  return uses;
-}
-
-/// True if a request has ended, or waits only for receivers that `is_excused`.
-bool is_through(const Reply& reply, auto is_excused) {
-  if (reply.outcome != Outcome::pending) return reply.outcome != Outcome::unavailable;
-  const auto holds_it_up = [&](const Progress& it) {
-    return it.outcome == Outcome::pending && (it.receiver == Progress::kTheShow || !is_excused(it.receiver));
-  };
-  return std::ranges::count(reply.receivers, Outcome::pending, &Progress::outcome) > 0 &&
-         std::ranges::none_of(reply.receivers, holds_it_up);
+/// A receiver that is away takes the patch after the version, and no receiver plays otherwise for a label.
+bool has_reached_the_boxes(const Reply& apply) {
+  const auto is_pending = [](const Progress& it) { return it.outcome == Outcome::pending; };
+  const auto holds_it_up = [&](const Progress& it) { return is_pending(it) && it.receiver == Progress::kTheShow; };
+  return std::ranges::any_of(apply.receivers, is_pending) && std::ranges::none_of(apply.receivers, holds_it_up);
 }
 
 /// Every final answer follows from what the keepers or the receivers have saved, so no retry gets another.
@@ -55,35 +39,32 @@ class Runner {
     for (OutputEdit& edit : patch_.settings) {
       if (edit.setting == Setting::restore_ends) edit.value = tag();
     }
-    asked.request.is_half_done = has_edited() || has_muted(desk.reply(id_of(kMuteIdPrefix)));
+    asked.request.is_half_done = has_edited() || is_taken(desk.reply(id_of(kEarlyIdPrefix)));
   }
 
   StepReply run() && {
-    step_ = has_edited() || !asked_.edit ? Step::patch : asked_.changed_streams.empty() ? Step::apply : Step::mute;
-    if (step_ == Step::mute && edit_) step_ = Step::apply;
+    step_ = has_edited() || !asked_.edit ? Step::patch : Step::apply;
     Reply reply = next_step();
+    if (patch_.restores && reply.outcome == Outcome::pending && reply.order > 0) name_removed_receivers_off();
     return {step_, std::move(reply)};
   }
 
  private:
   static constexpr std::string_view kBeginIdPrefix = "restore-begins-";
-  static constexpr std::string_view kMuteIdPrefix = "mute-before-";
+  static constexpr std::string_view kEarlyIdPrefix = "routes-before-";
+  static constexpr std::string_view kOffIdPrefix = "switched-off-";
 
   /// Why the steps go no further for now. Empty if they do.
   using Stop = std::optional<Reply>;
 
   std::string id_of(std::string_view prefix) const { return fmt::format("{}{:016x}", prefix, key_); }
   std::int32_t tag() const { return static_cast<std::int32_t>(key_ >> 33U | 1U); }
-  bool is_named_off(const std::string& name) const { return control::covers(asked_.switched_off, name); }
-  bool is_off(const ListedDevice& device) const { return is_out_of_reach(device) && is_named_off(device.name); }
   bool has_edited() const { return edit_ && edit_->outcome != Outcome::refused; }
-  static bool has_muted(const std::optional<Reply>& mute) { return mute && mute->order > 0; }
+  static bool is_taken(const std::optional<Reply>& step) {
+    return step && step->order > 0 && step->outcome != Outcome::refused;
+  }
 
   const Devices& devices() { return devices_ ? *devices_ : devices_.emplace(desk_.devices()); }
-  const ListedDevice* find(const std::string& name) {
-    const auto found = std::ranges::find(devices(), name, &ListedDevice::name);
-    return found == devices().end() ? nullptr : &*found;
-  }
 
   Reply next_step() {
     if (std::optional<Reply> refusal = look_up(asked_.request.id)) return std::move(*refusal);
@@ -95,7 +76,7 @@ class Runner {
     if (!is_current_ && (!edit_ || !mistake.empty())) return waits("the show is changing");
     if (!edit_ && !mistake.empty()) return refuse(mistake);
     if (Stop stop = patch_.restores ? begin() : Stop()) return std::move(*stop);
-    if (Stop stop = edit_ || asked_.changed_streams.empty() ? Stop() : mute()) return std::move(*stop);
+    if (Stop stop = edit_ || !asked_.edit ? Stop() : switch_early()) return std::move(*stop);
     if (Stop stop = apply()) return std::move(*stop);
     if (!mistake.empty()) return refuse(mistake);
     step_ = Step::patch;
@@ -105,95 +86,104 @@ class Runner {
   }
 
   std::string why_not() const {
-    if (!asked_.mistake.empty() || !edit_) return asked_.mistake.empty() ? asked_.why_not_to_apply : asked_.mistake;
+    if (!asked_.mistake.empty()) return asked_.mistake;
+    if (!edit_) return asked_.request.is_half_done ? "" : asked_.why_not_to_apply;
     // An apply is superseded too if it never committed, or was on the side of a fork that lost.
     const bool is_superseded =
         edit_->outcome == Outcome::superseded && desk_.show()->request != control::key_of(edit_->id);
     // The saved routes and levels suit only the saved show.
-    const bool is_overtaken =
-        patch_.restores && std::ranges::any_of(edit_->receivers, [&](const Progress& it) {
-          return it.receiver == Progress::kTheShow && it.version > 0 && it.version < desk_.show()->version;
-        });
-    const bool may_be_lost = (is_superseded || is_overtaken) && (asked_.edit || !is_current_);
+    const bool is_old =
+        patch_.restores && std::ranges::any_of(edit_->receivers, [&](const Progress& it) { return is_overtaken(it); });
+    const bool may_be_lost = (is_superseded || is_old) && (asked_.edit || !is_current_);
     return may_be_lost ? "another version of the show has taken the place of its own; send the file again" : "";
   }
 
   /// Each receiver notes the mutes that it has by now, since the patch lifts only those. Nothing waits for that, as a
   /// receiver takes its requests in order. One that has missed it with a lost store is not sent it late.
   Stop begin() {
-    constexpr char kWhat[] = "it begins";
-    Reply reply = send_settings(kBeginIdPrefix, kWhat, {});
+    Reply reply = send_beginning({});
     if (reply.would_start()) {
       if (!edit_ && !asked_.why_not_to_begin.empty()) return refuse(asked_.why_not_to_begin);
-      reply = send_settings(kBeginIdPrefix, kWhat, {{"*", 0, {}, Setting::restore_begins, tag()}});
+      std::vector<OutputEdit> earlier = all_but_later_mutes();
+      if (earlier.empty()) return {};
+      reply = send_beginning(std::move(earlier));
     }
     return reply.outcome == Outcome::unavailable ? Stop(waits(reply.reason, reply.wait)) : Stop();
   }
 
-  Stop mute() {
-    std::vector<OutputEdit> mutes;
+  /// The file may have taken seconds to send and to read, and the crew may have muted something meanwhile.
+  std::vector<OutputEdit> all_but_later_mutes() {
+    const std::uint64_t last = desk_.last_order();
+    const std::uint64_t after = asked_.asked_after.value_or(last);
+    std::map<Uid, std::vector<control::Span>> later;
+    // A log that has not come so far has been lost since, so all of it is later.
+    for (const auto& [receiver, outputs] : desk_.mutes_set_after(after > last ? 0 : after))
+      later[receiver].push_back(outputs);
+    if (later.empty()) return {{"*", 0, {}, Setting::restore_begins, tag()}};
+    std::vector<OutputEdit> edits;
     for (const ListedDevice& device : devices()) {
-      const auto is_its = [&](const auto& changed) { return changed.second == device.node; };
-      if (std::ranges::any_of(asked_.changed_streams, is_its) && is_out_of_reach(device) && !is_off(device))
-        return waits_for(device.name, "it sends a stream that changes, and cannot be reached");
-      if (device.may_have_more && !device.outputs.empty()) {
-        mutes.push_back({device.name, 0, {}, Setting::restore_mutes, tag()});
-        continue;
+      std::vector<bool> is_earlier(device.outputs.size(), true);
+      for (const control::Span span : later[device.uid]) {
+        for (int each = span.first; each < std::min<int>(span.end(), std::ssize(is_earlier)); ++each)
+          is_earlier[each] = false;
       }
-      for (const auto& [stream, outputs] : uses_at(device)) {
-        if (asked_.changed_streams.contains(stream))
-          mutes.push_back({device.name, outputs.first, outputs.count, Setting::restore_mutes, tag()});
-      }
+      for (const control::Span span : control::spans_of(is_earlier))
+        edits.push_back({device.name, span.first, span.count, Setting::restore_begins, tag()});
     }
-    if (mutes.empty()) return {};
-    const Reply reply = send_settings(kMuteIdPrefix, kMutes, mutes);
-    asked_.request.is_half_done = has_muted(reply);
-    if (reply.outcome == Outcome::refused) return refuse(reply.reason);
-    if (!is_through(reply, [&](const std::string& name) { return find(name) && is_off(*find(name)); }))
-      return waits(reply.reason + (reply.receivers.empty() ? "" : "; name a receiver that is off with --switched-off"),
-                   reply.wait);
-    // To mute it again would undo the crew's word.
-    for (const OutputEdit& edit : mutes) {
-      const ListedDevice& device = *find(edit.receiver);
-      if (edit.channels && !is_off(device) &&
-          !std::ranges::all_of(std::span(device.outputs).subspan(edit.output, *edit.channels), is_restoring))
-        return refuse(fmt::format("{} has been unmuted or patched since the restore began", device.name));
+    return edits;
+  }
+
+  /// The apply follows as soon as the routes have switched, whether or not each receiver has proved them.
+  Stop switch_early() {
+    if (!asked_.early) return {};
+    if (!asked_.is_edit_checked && !asked_.request.is_half_done) {
+      control::ApplyShow edit = *asked_.edit;
+      edit.switched_off = asked_.switched_off;
+      if (const auto fits = desk_.check(edit); !fits) return refuse(fits.error().message);
+      asked_.is_edit_checked = true;
     }
-    return {};
+    const Reply reply = send_early(asked_.early->patch);
+    asked_.request.is_half_done = is_taken(reply);
+    if (reply.outcome == Outcome::refused && asked_.early->is_needed) return refuse(reply.reason);
+    const std::optional<ShowTime> now = desk_.show_time();
+    const bool has_switched = reply.order > 0 && reply.at && now && media::time_of(*reply.at) < *now;
+    const bool is_open = reply.outcome == Outcome::unavailable || (reply.outcome == Outcome::pending && !has_switched);
+    return is_open ? Stop(waits(reply.reason, reply.wait)) : Stop();
   }
 
   Stop apply() {
     step_ = Step::apply;
     if (!edit_ && asked_.edit) edit_ = send_apply(id_of(kEditIdPrefix), *asked_.edit, asked_.request.ticket);
-    if (edit_ && edit_->outcome == Outcome::refused) return refuse(edit_->reason);
-    // A receiver that is away takes the patch after the version, and no receiver plays otherwise for a label.
-    const auto is_excused = [&](const std::string& name) {
-      return !patch_.restores || !asked_.switched_off.empty() || (find(name) && is_out_of_reach(*find(name)));
-    };
-    if (edit_ && !is_through(*edit_, is_excused)) return waits(edit_->reason, edit_->wait);
-    return patch_.restores ? await_old_sound() : Stop();
+    if (!edit_) return {};
+    if (edit_->outcome == Outcome::refused) return refuse(edit_->reason);
+    if (edit_->outcome == Outcome::unavailable || (edit_->outcome == Outcome::pending && !may_patch_under(*edit_)))
+      return waits(edit_->reason, edit_->wait);
+    asked_.request.is_half_done = true;
+    return {};
   }
 
-  /// An earlier restore, or a plain apply, may have made the edit for this one.
-  Stop await_old_sound() {
-    for (const Progress& removed : desk_.pending_removals()) {
-      // The restore's own apply has passed --switched-off on to every earlier one.
-      if (edit_ || !is_named_off(removed.receiver))
-        return waits_for(removed.receiver, "it may play on, though it has been removed");
-    }
-    std::set<Uid> senders;
-    for (const ListedDevice& device : devices()) {
-      for (const control::ListedRoute& listed : device.routes) {
-        const media::Route& route = listed.route;
-        if (std::ranges::any_of(std::span(device.outputs).subspan(route.output, route.channels), is_restoring))
-          senders.insert({route.stream.sender, route.backup ? route.backup->stream.sender : 0});
-      }
-    }
-    for (const ListedDevice& device : devices()) {
-      if (device.show_version < desk_.show()->version && senders.contains(device.uid) && !is_off(device))
-        return waits_for(device.name, "it may still send what the muted outputs played");
-    }
-    return {};
+  /// A restore is pending while a removed receiver may play on. Only an apply can tell the keepers that one is off.
+  void name_removed_receivers_off() {
+    const auto is_named_off = [&](const Progress& it) { return control::covers(asked_.switched_off, it.receiver); };
+    if (asked_.switched_off.empty() || std::ranges::none_of(desk_.pending_removals(), is_named_off)) return;
+    control::ApplyShow same{.file = to_document(without_removed(show::from_document(desk_.show()->document).value())),
+                            .base = desk_.show()->version,
+                            .purpose = patch_.purpose + ": what is switched off",
+                            .switched_off = asked_.switched_off};
+    const control::RequestKey names = control::key_of(fmt::format("{}", fmt::join(asked_.switched_off, "\n")));
+    desk_.submit(request_for(fmt::format("{}{:016x}", kOffIdPrefix, key_ ^ names), std::move(same)));
+  }
+
+  /// A restore's apply may have silenced outputs, so its patch waits only until the leader runs that version. Each
+  /// receiver takes the two in order, and the leader acknowledges the patch only once the show has been saved.
+  bool may_patch_under(const Reply& apply) const {
+    if (!patch_.restores) return has_reached_the_boxes(apply);
+    return desk_.show()->request == control::key_of(id_of(kEditIdPrefix)) ||
+           std::ranges::any_of(apply.receivers, [&](const Progress& it) { return is_overtaken(it); });
+  }
+
+  bool is_overtaken(const Progress& part) const {
+    return part.receiver == Progress::kTheShow && part.version > 0 && part.version < desk_.show()->version;
   }
 
   /// As an apply with a mistake, whose refusal the keepers save.
@@ -202,8 +192,8 @@ class Runner {
       if (!device.reconciled && !device.outputs.empty())
         return waits(fmt::format("{}, unless {} took an earlier try, and it has not been heard yet", why, device.name));
     }
-    // The log may have been lost since the mutes were made.
-    if (patch_.restores) asked_.request.is_half_done |= has_muted(send_settings(kMuteIdPrefix, kMutes, {}));
+    // The log may have been lost since the early patch.
+    if (patch_.restores) asked_.request.is_half_done |= is_taken(send_early({.restores = true, .is_probe = true}));
     return send_apply(asked_.request.id, {.mistake = why}, asked_.request.ticket);
   }
 
@@ -227,11 +217,16 @@ class Runner {
   }
 
   /// With no `settings`, it is a probe.
-  Reply send_settings(std::string_view prefix, std::string_view what, std::vector<OutputEdit> settings) {
+  Reply send_beginning(std::vector<OutputEdit> settings) {
     const bool is_probe = settings.empty();
-    return desk_.submit(request_for(id_of(prefix), Patch{.purpose = fmt::format("{}: {}", patch_.purpose, what),
-                                                         .is_probe = is_probe,
-                                                         .settings = std::move(settings)}));
+    return desk_.submit(request_for(
+        id_of(kBeginIdPrefix),
+        Patch{.purpose = patch_.purpose + ": it begins", .is_probe = is_probe, .settings = std::move(settings)}));
+  }
+
+  Reply send_early(Patch patch) {
+    patch.purpose = patch_.purpose + ": the routes, first";
+    return desk_.submit(request_for(id_of(kEarlyIdPrefix), std::move(patch)));
   }
 
   Reply send_apply(const std::string& id, control::ApplyShow apply, std::optional<control::Ticket> ticket) {
@@ -257,12 +252,6 @@ class Runner {
             .wait = wait};
   }
 
-  Reply waits_for(const std::string& name, std::string_view why) const {
-    return waits(fmt::format("{0}: {1}; if it is off, add --switched-off {0}", name, why));
-  }
-
-  static constexpr char kMutes[] = "mute the streams that change";
-
   control::ControllerApi& desk_;
   FileSteps& asked_;
   Patch& patch_;
@@ -279,8 +268,7 @@ StepReply go_on(control::ControllerApi& desk, FileSteps& steps) { return Runner(
 
 std::vector<MutedOutputs> mutes_left(const control::ControllerApi& desk, const FileSteps& steps, Outcome outcome) {
   const auto& patch = std::get<Patch>(steps.request.action);
-  if (!patch.restores) return {};
-  const bool is_done = outcome == Outcome::acknowledged || outcome == Outcome::unprotected;
+  if (!patch.restores || (outcome != Outcome::acknowledged && outcome != Outcome::unprotected)) return {};
   std::set<OutputName> saved;
   for (const OutputEdit& edit : patch.settings) {
     for (int each = 0; edit.setting == Setting::mute && each < edit.channels; ++each)
@@ -290,9 +278,8 @@ std::vector<MutedOutputs> mutes_left(const control::ControllerApi& desk, const F
   for (const ListedDevice& device : desk.devices()) {
     std::vector<bool> muted;
     for (const control::ListedOutput& output : device.outputs) {
-      const bool is_later = is_done && output.settings[Setting::mute] != 0 &&
-                            !saved.contains({device.name, static_cast<media::OutputId>(muted.size())});
-      muted.push_back(is_restoring(output) || is_later);
+      muted.push_back(output.settings[Setting::mute] != 0 &&
+                      !saved.contains({device.name, static_cast<media::OutputId>(muted.size())}));
     }
     for (const control::Span outputs : control::spans_of(muted)) left.push_back({device.name, outputs});
   }

@@ -39,20 +39,75 @@ control::Patch restoring_patch(Snapshot tables) {
     }
   }
   std::ranges::move(tables.routes, std::back_inserter(patch.edits));
+  // The delays of those edits follow the device's, as a recall's do. Only an edit of the delay itself names it.
+  for (const auto& [receiver, outputs] : tables.outputs) {
+    for (media::OutputId output = 0; output < outputs.size(); ++output) {
+      const control::ListedOutput& it = outputs[output];
+      if (!it.has_named_delay) continue;
+      if (output > 0 && outputs[output - 1].has_named_delay && outputs[output - 1].delay_samples == it.delay_samples) {
+        ++*patch.edits.back().channels;
+      } else {
+        patch.edits.push_back({Verb::delay, receiver, output, {}, 0, 1, it.delay_samples});
+      }
+    }
+  }
   return patch;
+}
+
+/// One route of each stream at each receiver.
+std::vector<control::Edit> one_of_each_stream(const std::vector<control::Edit>& routes) {
+  std::set<std::tuple<std::string_view, std::string_view, wire::Ipv4>> seen;
+  std::vector<control::Edit> kept;
+  for (const control::Edit& it : routes) {
+    if (seen.emplace(it.receiver, it.stream, it.foreign ? it.foreign->flows.red.group.address : wire::Ipv4{}).second)
+      kept.push_back(it);
+  }
+  return kept;
+}
+
+/// The patch would be refused for this, but only after the show had gone back. A stream keeps the group that it has.
+Result<> check_foreign_groups(const Snapshot& tables, const show::Show& next) {
+  std::map<wire::Ipv4, std::string_view> own;
+  for (const show::Stream& stream : next.streams) {
+    for (const Leg leg : kLegs) {
+      if (!stream.removed) own[stream.media.flows[leg].group.address] = stream.name;
+    }
+  }
+  std::vector<const std::vector<control::Edit>*> all{&tables.routes};
+  for (const control::SaveScene& scene : tables.scenes) all.push_back(&scene.routes.value());
+  for (const std::vector<control::Edit>* routes : all) {
+    for (const control::Edit& route : *routes) {
+      for (const Leg leg : kLegs) {
+        const auto rival = route.foreign ? own.find(route.foreign->flows[leg].group.address) : own.end();
+        if (rival != own.end())
+          return fail("its foreign stream \"{}\" has the group that \"{}\" has now; remove that stream first",
+                      route.stream, rival->second);
+      }
+    }
+  }
+  return {};
 }
 
 }  // namespace
 
-Result<Restore> restore_of(const Backup& backup, const show::Show& running, const HeardBoxes& heard) {
-  return show_in(backup, running)
-      .and_then([&](show::Show saved) { return restored_show(running, std::move(saved), heard); })
-      .map([&](RestoredShow show) {
-        Restore restore{{}, restoring_patch(backup.tables), std::move(show.changes), std::move(show.notes)};
-        restore.changed_streams = std::move(show.changed_streams);
-        if (show.file) restore.edit = {.file = to_document(*show.file)};
-        return restore;
-      });
+Result<Restore> restore_of(const Backup& backup, const show::Show& running, const HeardBoxes& heard,
+                           const Snapshot& live) {
+  Result<RestoredShow> show = show_in(backup, running).and_then([&](show::Show saved) {
+    return restored_show(running, std::move(saved), backup.senders, heard);
+  });
+  if (!show) return tl::unexpected(show.error());
+  if (const Result<> apart = check_foreign_groups(backup.tables, show->next); !apart)
+    return tl::unexpected(apart.error());
+  Restore restore{{.file = to_document(show->file),
+                   .may_remove = {std::string(control::ApplyShow::kEverything)},
+                   .purpose = "restore",
+                   .then_patched = one_of_each_stream(backup.tables.routes)},
+                  show->is_a_change,
+                  restoring_patch(backup.tables),
+                  std::move(show->changes),
+                  std::move(show->notes)};
+  if (restore.needs_edit) restore.early = early_patch(restore.patch, live, running, *show);
+  return restore;
 }
 
 Result<std::string> write_and_read_back(const Backup& backup, const show::Show& running) {
@@ -60,7 +115,8 @@ Result<std::string> write_and_read_back(const Backup& backup, const show::Show& 
   if (file.size() > kMostBackupBytes)
     return fail("a backup holds {} MiB at most; delete some scenes", kMostBackupBytes >> 20);
   const Result<Backup> read = read_backup(file);
-  Result<Restore> restore = read.and_then([&](const Backup& it) { return restore_of(it, running, {}); });
+  Result<Restore> restore =
+      read.and_then([&](const Backup& it) { return restore_of(it, running, {.senders = backup.senders}); });
   if (!restore) return fail("a backup could not be restored: {}", restore.error().message);
   std::vector<show::Difference>& lost = restore->changes_of_show;
   if (lost.empty()) lost = differences(backup.tables, read->tables);

@@ -63,47 +63,65 @@ bool have_other_file_labels(const std::vector<Thing>& running, const std::vector
   return std::ranges::mismatch(running, next, {}, in_file, in_file).in1 != running.end();
 }
 
-/// A feed keeps the sender that it has on a leg for which the show names none.
-bool binds_another_sender(const Stream& now, const Stream& saved) {
-  return now.feed && saved.feed && std::ranges::any_of(kLegs, [&](Leg leg) {
-           return saved.feed->senders[leg] != wire::Ipv4{} && saved.feed->senders[leg] != now.feed->senders[leg];
-         });
+/// A leg on which no sender is `wanted` keeps the one that it has.
+bool is_another_sender(PerLeg<wire::Ipv4> wanted, PerLeg<wire::Ipv4> bound) {
+  return std::ranges::any_of(kLegs, [&](Leg leg) { return wanted[leg] != wire::Ipv4{} && wanted[leg] != bound[leg]; });
 }
 
-/// `next` has the positions of `running`. A stream that only gains or loses channels sounds the same on the others.
-ChangedStreams streams_with_other_sound(const Show& running, const Show& next) {
+/// The streams that get another file, input or sender, by their names in `next`, which has the positions of `running`.
+/// A stream that only gains or loses channels sounds the same on the others.
+std::set<std::string> streams_with_other_sound(const Show& running, const Show& next, const FeedSenders& present) {
   const std::vector<show::CardInputs> before = card_inputs_of(running);
   const std::vector<show::CardInputs> after = card_inputs_of(next);
-  ChangedStreams changed;
+  std::set<std::string> changed;
   for (std::size_t each = 0; each < running.streams.size(); ++each) {
-    const Stream& now = running.streams[each];
+    Stream now = running.streams[each];
     const Stream& saved = next.streams[each];
     if (now.removed || saved.removed || !std::holds_alternative<media::AudioFormat>(now.media.format)) continue;
+    name_sender(now, present);
     const auto [old, other] = std::ranges::mismatch(before[each], after[each]);
     if (now.sender != saved.sender || now.wav != saved.wav || source_text(now, {}) != source_text(saved, {}) ||
-        binds_another_sender(now, saved) || (old != before[each].end() && other != after[each].end()))
-      changed[now.media.id] = now.sender;
+        (now.feed && saved.feed && is_another_sender(saved.feed->senders, now.feed->senders)) ||
+        (old != before[each].end() && other != after[each].end()))
+      changed.insert(saved.name);
   }
   return changed;
+}
+
+/// The receivers whose routes differ in which delays they name, by their names in `next`. differences() omits that.
+std::set<std::string> receivers_with_other_pins(const Show& running, const Show& next) {
+  std::map<std::pair<NodeId, media::OutputId>, int> pins;
+  for (const Show* each : {&running, &next}) {
+    for (const show::Route& route : each->all_routes()) pins[{route.receiver, route.media.output}] += route.pins_delay;
+  }
+  std::set<std::string> names;
+  for (const auto& [route, count] : pins) {
+    if (count == 1 && !next.nodes[route.first].removed) names.insert(next.nodes[route.first].name);
+  }
+  return names;
 }
 
 class ShowRestorer {
  public:
   ShowRestorer(const Show& running, Show saved) : running_(running), saved_(std::move(saved)) {}
 
-  Result<RestoredShow> run(const HeardBoxes& heard) && {
+  Result<RestoredShow> run(const FeedSenders& senders, const HeardBoxes& heard) && {
     keep_identities();
+    bind_feeds(senders, heard.senders);
     place_boxes(heard);
     keep_votes();
     Result<Show> next = revise(running_, saved_);
     if (!next) return tl::unexpected(next.error());
-    RestoredShow restored{
-        {}, differences(running_, *next), std::move(notes_), streams_with_other_sound(running_, *next)};
-    mark_file_routes(restored.changes);
-    if (!restored.changes.empty() || have_other_file_labels(running_.nodes, next->nodes) ||
-        have_other_file_labels(running_.streams, next->streams))
-      restored.file = std::move(saved_);
-    return restored;
+    std::vector<show::Difference> changes = differences(running_, *next);
+    // Each rack then refuses the old sound on the saved routes, and the saved sound on today's, whoever is off.
+    const std::set<std::string> changed = streams_with_other_sound(running_, *next, heard.senders);
+    for (Stream& stream : saved_.streams) stream.is_born_again = changed.contains(stream.name);
+    mark_file_routes(*next, changes);
+    if (!changed.empty())
+      notes_.emplace_back("The outputs of a stream that gets another file, input or sender are silent for a moment.");
+    const bool is_a_change = !changes.empty() || have_other_file_labels(running_.nodes, next->nodes) ||
+                             have_other_file_labels(running_.streams, next->streams);
+    return RestoredShow{std::move(saved_), std::move(*next), is_a_change, std::move(changes), std::move(notes_)};
   }
 
  private:
@@ -128,6 +146,30 @@ class ShowRestorer {
         notes_.push_back(fmt::format("{} keeps its group, {}.", stream.name, wire::dotted(group)));
       std::tie(own.uid, own.birth, own.flows) = std::tie(now->media.uid, now->media.birth, now->media.flows);
     }
+  }
+
+  /// A feed keeps its sender unless the show names another, so the show must name the saved one wherever that differs.
+  void bind_feeds(const FeedSenders& saved, const FeedSenders& present) {
+    for (std::size_t each = 0; each < streams_.size(); ++each) {
+      Stream& stream = saved_.streams[each];
+      const Stream* now = streams_[each];
+      if (!stream.feed) continue;
+      const bool is_same_feed =
+          now && now->sender == position_of_sender(stream) && source_text(*now, {}) == source_text(stream, {});
+      const auto bound = is_same_feed ? present.find(now->name) : present.end();
+      if (bound == present.end() ||
+          (saved.contains(stream.name) && is_another_sender(saved.at(stream.name), bound->second))) {
+        name_sender(stream, saved);
+      } else if (!saved.contains(stream.name) && stream.feed->senders == PerLeg<wire::Ipv4>{}) {
+        notes_.push_back(fmt::format("{} keeps its sender, {}, since the backup has none.", stream.name,
+                                     media::addresses_text(bound->second, " and ")));
+      }
+    }
+  }
+
+  /// In the running show. Empty if the restore adds that device.
+  std::optional<NodeId> position_of_sender(const Stream& saved) const {
+    return nodes_[saved.sender] ? std::optional(position_of(nodes_[saved.sender])) : std::nullopt;
   }
 
   /// A plant keeps its voters for life.
@@ -233,8 +275,13 @@ class ShowRestorer {
   }
 
   /// The file's routes come back, so that the crew's own file is no change afterwards. None of them is patched.
-  void mark_file_routes(std::vector<show::Difference>& changes) {
-    std::set<std::string> gaining;
+  void mark_file_routes(const Show& next, std::vector<show::Difference>& changes) {
+    std::set<std::string> gaining = receivers_with_other_pins(running_, next);
+    const auto is_new = [&](const media::Stream& it) { return !it.dialect && saved_.streams[it.id].is_born_again; };
+    for (const show::Route& route : saved_.all_routes()) {
+      if (is_new(route.media.stream) || (route.media.backup && is_new(route.media.backup->stream)))
+        gaining.insert(saved_.nodes[route.receiver].name);
+    }
     std::set<std::string> losing;
     std::erase_if(changes, [&](const show::Difference& it) {
       if (it.kind == "route") (it.change == show::Change::remove ? losing : gaining).insert(it.name);
@@ -268,8 +315,9 @@ HeardBoxes boxes_heard_by(const control::ControllerApi& desk) {
   return heard;
 }
 
-Result<RestoredShow> restored_show(const Show& running, Show saved, const HeardBoxes& heard) {
-  return ShowRestorer(running, std::move(saved)).run(heard);
+Result<RestoredShow> restored_show(const Show& running, Show saved, const FeedSenders& senders,
+                                   const HeardBoxes& heard) {
+  return ShowRestorer(running, std::move(saved)).run(senders, heard);
 }
 
 }  // namespace corvane::patch_files

@@ -90,7 +90,7 @@ void find_wav(const Backup& backup, const show::Show& running, show::Stream& sav
 
 }  // namespace
 
-Backup backup_of(show::Show running, Snapshot tables) {
+Backup backup_of(show::Show running, Snapshot tables, FeedSenders senders) {
   tables.outgoing.clear();  // no file holds them
   running.latency = running.written_latency.value_or(running.latency);
   AsWritten written{.nodes_were = restored_renames(running.nodes), .streams_were = restored_renames(running.streams)};
@@ -99,7 +99,10 @@ Backup backup_of(show::Show running, Snapshot tables) {
   for (const show::Stream& stream : running.streams) {
     if (!stream.removed && !stream.wav_name.empty()) written.wavs[stream.name] = stream.wav_name;
   }
-  return {.show = to_toml(running), .tables = std::move(tables), .as_written = std::move(written)};
+  return {.show = to_toml(running),
+          .tables = std::move(tables),
+          .as_written = std::move(written),
+          .senders = std::move(senders)};
 }
 
 Result<show::Show> show_in(const Backup& backup, const show::Show& running) {
@@ -116,6 +119,10 @@ Result<show::Show> show_in(const Backup& backup, const show::Show& running) {
   for (show::Stream& stream : saved->streams) {
     stream.card_inputs = std::move(inputs[stream.media.id]);
     if (!stream.wav.empty()) find_wav(backup, running, stream);
+  }
+  if (!backup.knows_named_delays) {
+    for (show::Route& route : saved->routes) route.pins_delay = false;
+    for (show::ForeignRoute& foreign : saved->foreign_routes) foreign.route.pins_delay = false;
   }
   if (backup.as_written) {
     set_file_labels(backup.as_written->output_labels, backup.as_written->crews_outputs, saved->nodes);
@@ -138,6 +145,7 @@ Result<ExtractedShow> extract_show(const Backup& backup, const fs::path& folder)
     };
     std::vector<std::string> missing;
     for (show::Stream& stream : saved.streams) {
+      name_sender(stream, backup.senders);
       const std::vector<fs::path> names = wav_names_of(backup, stream.name, stream.wav);
       if (stream.wav.empty() || names.empty()) continue;
       if (const auto name = std::ranges::find_if(names, is_there); name != names.end()) {
@@ -147,7 +155,7 @@ Result<ExtractedShow> extract_show(const Backup& backup, const fs::path& folder)
         if (std::ranges::count(missing, stream.wav.string()) == 0) missing.push_back(stream.wav);
       }
     }
-    return ExtractedShow{to_toml(saved), std::move(missing)};
+    return ExtractedShow{to_toml_for_crew(saved), std::move(missing)};
   });
 }
 

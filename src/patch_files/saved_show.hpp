@@ -7,7 +7,7 @@
 
 namespace corvane::patch_files {
 
-Backup backup_of(show::Show running, Snapshot tables);
+Backup backup_of(show::Show running, Snapshot tables, FeedSenders senders = {});
 
 /// The saved show as a file for `running`, in which nothing that an apply would keep is left out.
 Result<show::Show> show_in(const Backup& backup, const show::Show& running);

@@ -35,7 +35,10 @@ class Importer {
  public:
   Importer(const show::Show& show, const Snapshot& live, const control::Discoveries& announced)
       : live_(live), feeds_(feeds_in(live)), nodes_(by_name(show.nodes)), streams_(by_name(show.streams)) {
-    for (const auto& [name, stream] : streams_) sources_.emplace(name, stream->media);
+    for (const auto& [name, stream] : streams_) {
+      sources_.emplace(name, stream->media);
+      if (stream->feed) taken_in_.emplace(name, stream->feed->source().stream);
+    }
     for (const Edit& route : live.routes) {
       if (route.foreign && sources_.emplace(route.stream, *route.foreign).first->second != *route.foreign)
         ambiguous_.insert(route.stream);
@@ -127,6 +130,12 @@ class Importer {
     const media::Stream& source = source_of(row);
     if (const auto channels = control::channels_of(source); !row.channel && channels > 1)
       return fail("{} has {} channels; say which", row.stream, channels);
+    for (const auto& [name, feed] : taken_in_) {
+      if (source.dialect && !source.is_foreign_on_show_time() && media::would_receive(source.flows, feed) &&
+          !plays_already(row))
+        return fail("{} is a feed from another clock, which the show takes in as {}; patch that stream", row.stream,
+                    name);
+    }
     const show::Node& node = *nodes_.at(row.receiver);
     return control::check_fit({{row.output, 1}, 0, row.channel.value_or(0)}, {row.stream, source}, row.receiver,
                               {node.first_display, node.displays});
@@ -229,6 +238,7 @@ class Importer {
   std::map<std::string_view, const show::Stream*> streams_;
   std::map<std::string, media::Stream> sources_;  ///< the foreign ones too
   std::set<std::string> ambiguous_;
+  std::map<std::string_view, media::Stream> taken_in_;  ///< the feeds, by the streams that carry them
   std::map<OutputName, const Edit*> routes_;
   std::vector<CarriedLabel> carried_;
   // These two keep the number of each one's row.

@@ -122,6 +122,18 @@ class Renamer {
     return take();
   }
 
+  /// The outputs whose routes in `file` name a delay.
+  std::set<OutputName> named_delays(const show::Show& file) const {
+    std::set<OutputName> named;
+    for (const show::Route& route : file.all_routes()) {
+      if (!route.pins_delay && route.media.delay_samples == file.nodes[route.receiver].delay_samples) continue;
+      if (next_.nodes[route.receiver].removed) continue;
+      for (int each = 0; each < route.media.channels; ++each)
+        named.emplace(next_.nodes[route.receiver].name, route.media.output + each);
+    }
+    return named;
+  }
+
  private:
   const show::Show& next_;
   std::vector<Edit> edits_;
@@ -232,9 +244,12 @@ std::vector<Difference> differences_but_mutes(const Snapshot& before, const Snap
   return found;
 }
 
-std::vector<Difference> differences_left_by_apply(const show::Show& running, const show::Show& next,
-                                                  const std::vector<control::ListedDevice>& devices) {
+LiveDifferences live_differences(const show::Show& running, const show::Show& next,
+                                 const std::vector<control::ListedDevice>& devices) {
   Renamer renamer(next);
+  const std::set<OutputName> were_named = renamer.named_delays(running);
+  const std::set<OutputName> named = renamer.named_delays(next);
+  const auto is_first_named = [&](const OutputName& it) { return named.contains(it) && !were_named.contains(it); };
   const OutputFeeds last_file = renamer.of_file(running);
   OutputFeeds file = renamer.of_file(next);
   std::map<std::string_view, const control::ListedDevice*> receivers;  // by their next names
@@ -243,7 +258,7 @@ std::vector<Difference> differences_left_by_apply(const show::Show& running, con
     if (device.node < std::min(running.nodes.size(), next.nodes.size()) && !next.nodes[device.node].removed)
       receivers[next.nodes[device.node].name] = &device;
   }
-  // A new route sets its outputs' delay only if the file changes that: from the last route's, or else the device's.
+  // A new route sets its outputs' delay only if the file names or changes that.
   const auto delay_of_new_route = [&](const OutputName& output, const OutputFeed& was, std::int32_t written) {
     const auto receiver = receivers.find(output.first);
     if (receiver == receivers.end() || std::cmp_greater_equal(output.second, receiver->second->outputs.size()))
@@ -251,13 +266,14 @@ std::vector<Difference> differences_left_by_apply(const show::Show& running, con
     const control::ListedDevice& device = *receiver->second;
     const std::int32_t earlier =
         was.source.stream.empty() ? running.nodes[device.node].delay_samples : was.delay_samples;
-    return written == earlier ? device.outputs[output.second].delay_samples : written;
+    return written == earlier && !is_first_named(output) ? device.outputs[output.second].delay_samples : written;
   };
   OutputFeeds left = renamer.take();
   // An apply drops the last file's routes where they still play, and sets the fields that the file changes.
   std::erase_if(left, [&](const auto& each) {
     return !file.contains(each.first) && each.second.source == feed_at(last_file, each.first).source;
   });
+  LiveDifferences found;
   std::map<std::string, std::int32_t> replaced_delays;  // the crew's, by output
   for (const auto& [output, feed] : file) {
     const OutputFeed was = feed_at(last_file, output);
@@ -271,11 +287,15 @@ std::vector<Difference> differences_left_by_apply(const show::Show& running, con
       const std::int32_t live = std::exchange(own->second.delay_samples, feed.delay_samples);
       if (live != was.delay_samples && live != feed.delay_samples)
         replaced_delays[in_words(output.first, output.second)] = live;
+    } else if (is_first_named(output) && own->second.delay_samples != feed.delay_samples) {
+      const std::int32_t live = std::exchange(own->second.delay_samples, feed.delay_samples);
+      found.delayed.push_back({Change::change, "output", in_words(output.first, output.second),
+                               fmt::format("delay from {} to {}", delay_text(live), delay_text(feed.delay_samples))});
     }
     if (feed.backup != was.backup && own->second.source == feed.source) own->second.backup = feed.backup;
   }
-  std::vector<Difference> found = differences(left, file);
-  for (Difference& each : found) {
+  found.left = differences(left, file);
+  for (Difference& each : found.left) {
     if (const auto live = replaced_delays.find(each.name); live != replaced_delays.end())
       each.detail += fmt::format("; the apply does replace its live delay of {}", delay_text(live->second));
   }

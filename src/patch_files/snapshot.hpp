@@ -66,8 +66,14 @@ std::vector<show::Difference> differences(const Snapshot& before, const Snapshot
 std::vector<show::Difference> differences_but_mutes(const Snapshot& before, const Snapshot& after);
 std::vector<show::Difference> differences_of_mutes(const Snapshot& before, const Snapshot& after);
 
-/// From the live patch to the routes of `next`, which revise() has made, where an apply would leave the live patch be.
-std::vector<show::Difference> differences_left_by_apply(const show::Show& running, const show::Show& next,
-                                                        const std::vector<control::ListedDevice>& devices);
+/// What an apply does to the live patch, beyond the differences between the two files.
+struct LiveDifferences {
+  std::vector<show::Difference> left;     ///< from the live patch to the file's routes, where the apply leaves it be
+  std::vector<show::Difference> delayed;  ///< the outputs that get a delay only because the file now names it
+};
+
+/// `next` is from revise().
+LiveDifferences live_differences(const show::Show& running, const show::Show& next,
+                                 const std::vector<control::ListedDevice>& devices);
 
 }  // namespace corvane::patch_files

@@ -43,7 +43,7 @@ class Listed {
     for (const auto& [key, value] : table) {
       if (value.is_array_of_tables() || key == "name" || key == "was" || key == "id" || key == "key") continue;
       if (key == "earlier_names" || key == "box_names") continue;  // they follow from the renames
-      if (key == "card_inputs") continue;                          // an export leaves out those that are in order
+      if (key == "card_inputs") continue;                          // see compare_card_inputs()
       if (key == "labels") continue;                               // each is told by itself
       std::ostringstream text;
       value.is_string() ? text << *value.value<std::string>() : text << toml::node_view(value);

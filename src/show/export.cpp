@@ -37,7 +37,7 @@ class Listing {
   explicit Listing(Form form) : form_(form) {}
 
   bool is_export() const { return form_ != Form::for_apply; }
-  bool omits_defaults() const { return form_ == Form::for_crew; }
+  bool is_for_crew() const { return form_ == Form::for_crew; }
 
   void block(std::string_view heading) { text_ << "\n[[" << heading << "]]\n"; }
 
@@ -60,7 +60,7 @@ class Listing {
   /// `usual` is what the reader takes when the key is absent.
   template <class T>
   void put(std::string_view key, const T& value, const std::type_identity_t<T>& usual) {
-    if (!omits_defaults() || value != usual) put(key, value);
+    if (!is_for_crew() || value != usual) put(key, value);
   }
 
   /// `id` is left out if it is zero.
@@ -171,7 +171,7 @@ void list_link(Listing& out, const Show& show, const Link& link) {
     return std::tie(it.length_m, it.bits_per_second, it.buffer_bytes, it.asymmetry, it.calibration);
   };
   const auto rate = [](const Link& it) { return format_bit_rate(static_cast<std::int64_t>(it.bits_per_second)); };
-  if (out.omits_defaults() && settings(link) == settings(usual)) return;
+  if (out.is_for_crew() && settings(link) == settings(usual)) return;
   out.block("link");
   out.put("name", link.name);
   out.put("length_m", link.length_m, usual.length_m);
@@ -237,7 +237,9 @@ void list_route(Listing& out, const Show& show, const Route& route, const std::s
   out.put("first_channel", route.media.first_channel + 1, 1);
   out.put("channels", int{route.media.channels}, control::channels_of(route.media.stream) - route.media.first_channel);
   out.put("output", route.media.output + 1);
-  out.put("delay_samples", route.media.delay_samples, show.nodes[route.receiver].delay_samples);
+  // To an apply, a route that names no delay leaves its outputs the one that the crew gave them.
+  if (out.is_for_crew() || route.pins_delay || route.media.delay_samples != show.nodes[route.receiver].delay_samples)
+    out.put("delay_samples", route.media.delay_samples);
   if (route.media.stream.dialect)
     out.put_lines("sdp", wire::write_sdp(media::describe_foreign(stream, route.media.stream)));
   const std::optional<media::Backup>& backup = route.media.backup;
@@ -302,7 +304,7 @@ std::string listing_of(const Show& revised, Form form) {
     if (!show.nodes[node].undescribed) list_node(out, show, node, names_voters);
   }
   for (const Link& link : show.links) list_link(out, show, link);
-  const std::vector<CardInputs> card_inputs = unusual_card_inputs(show);
+  const std::vector<CardInputs> card_inputs = out.is_for_crew() ? card_inputs_of(show) : unusual_card_inputs(show);
   for (const Stream& stream : show.streams) {
     // To an apply, a stream that names none keeps those that it has.
     list_stream(out, show, stream, out.is_export() ? card_inputs[stream.media.id] : stream.card_inputs);
@@ -319,5 +321,11 @@ std::string to_toml(const Show& show) { return listing_of(show, Form::whole); }
 std::string to_toml_for_crew(const Show& show) { return listing_of(show, Form::for_crew); }
 
 std::string to_toml_for_apply(const Show& file) { return listing_of(file, Form::for_apply); }
+
+std::string wav_line(const std::filesystem::path& wav) {
+  Listing out(Form::whole);
+  out.put("wav", wav);
+  return out.text();
+}
 
 }  // namespace corvane::show

@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -29,6 +30,9 @@ struct LoadOptions {
   bool wall_clock_rehearsal = false;  ///< the show's `rehearsal_latency` then replaces its `latency`
   bool wavs_may_be_missing = false;   ///< if their streams give `channels`. For a box, which needs only its own
   bool is_for_apply = false;  ///< a route from another show's clock is then refused. A box must start with any file
+
+  /// Asked about a WAV file that is missing here, if the text names it by its whole path as an export does.
+  std::function<bool(const std::filesystem::path&)> plant_has_wav{};
 
   /// The running show, if the text has come to its controller from a client. No file that the text names is opened.
   const Show* sent_to = nullptr;

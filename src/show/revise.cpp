@@ -156,10 +156,11 @@ void revise_streams(const Show& file, const Positions& positions, const Position
     Stream next = file.streams[each];
     next.sender = nodes[next.sender];
     next.media.id = positions[each];
+    const bool is_born_again = std::exchange(next.is_born_again, false);
     if (positions[each] < streams.size()) {
       Stream& old = streams[positions[each]];
       next.media.uid = old.media.uid;
-      next.media.birth = old.media.birth;
+      next.media.birth = is_born_again ? birth : old.media.birth;
       next.ssrc_offset = old.ssrc_offset;
       next.media.flows = old.media.flows;
       next.labels = merged(old.labels, next.labels, control::channels_of(next.media));

@@ -162,6 +162,8 @@ struct Stream {
   std::vector<std::uint16_t> left_inputs{};   ///< those that it had there
   std::vector<LeftCard> earlier_cards{};      ///< the others that it has left
   std::optional<media::ForeignFeed> feed{};   ///< that its sender takes in and resamples
+  /// Only in a restore's file: it is to carry another sound, so it gets a new birth, and thus a new SSRC and no routes.
+  bool is_born_again = false;
 
   /// Its sender's card or program gives its content, or in a rehearsal the test signal.
   bool is_from_converter() const { return wav.empty() && !feed; }
@@ -171,6 +173,7 @@ struct Route {
   NodeId receiver = 0;
   media::Route media;
   std::string foreign_backup{};  ///< the name of its backup, if other gear sends that
+  bool pins_delay = false;       ///< the file names its delay, though that is the device's too
 };
 
 /// From a stream that other gear sends, which has no place in the show's list.

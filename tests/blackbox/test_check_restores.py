@@ -45,13 +45,13 @@ def test_a_restore_takes_a_backup_source_away_though_a_version_of_the_show_comes
     night(tmp_path, crew(4, "back-up"), source, crew(8, "restore"), crew(8.05, "label"))
 
 
-def test_an_output_that_a_restore_unmutes_before_its_gain_has_fallen(tmp_path):
+def test_an_output_that_sounds_a_restored_stream_before_its_gain_has_fallen(tmp_path):
     def gain(at, db):
         return crew(at, "set-outputs", f', node = "amp", output = 1, gain_db = {db}')
 
     events = gain(3, -20), crew(4, "back-up"), crew(5, "apply-show", ', file = "moved.toml"'), gain(7, 0), crew(9, "restore")
     forged = night(tmp_path, *events, moved=SHOW.replace('"mix", from = "desk"', '"mix", from = "wedge"'))
     levels = forged.find("amp", "level", 9)
-    assert [level[3:5] for level in levels] == [[1, 0], [1, -2000], [0, -2000]]
-    levels[1][3:5] = 0, 0
+    assert [level[3:5] for level in levels] == [[0, -2000]]
+    levels[0][3:5] = 0, 0
     assert_caught(forged, "unlike its table")

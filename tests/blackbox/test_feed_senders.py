@@ -204,6 +204,22 @@ def test_a_sender_that_begins_again_with_the_same_numbers_and_new_sound_is_only_
 
 
 @at_paces("deadlines")
+@pytest.mark.parametrize("save, back", [("backup", "restore"), ("route export", "show apply")])
+def test_a_saved_file_brings_back_a_sender_that_only_the_device_had_bound(hall, save, back):
+    stage = Stage(hall)
+    stage.add()
+    stage.send(TRUCK)
+    stage.plant.patch("truck", "amp:1", outcome="acknowledged")
+    hall.pace.wait_for(lambda: "sent by 10.1.0.99" in stage.ask("stream", "list").stdout, 30)
+    hall.pace.wait_for(lambda: stage.ask(*save.split(), hall.folder / "saved").returncode == 0, 30)
+    stage.send(OTHER)
+    assert stage.ask("stream", "bind", "truck", "--red", "10.1.0.98").returncode == 0
+    stage.await_sound(OTHER)
+    assert (done := stage.ask(*back.split(), hall.folder / "saved")).returncode == 0, done.stdout + done.stderr
+    stage.await_sound(TRUCK)
+
+
+@at_paces("deadlines")
 def test_a_restore_that_binds_a_feed_to_another_sender_plays_neither_on_the_others_route(hall):
     stage = Stage(hall)
     stage.send(TRUCK)

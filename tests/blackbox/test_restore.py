@@ -3,13 +3,16 @@
 import contextlib
 import http.client
 import json
+import os
 import re
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from live import PATIENCE_S, eventually, running, sleep
 from patching import add, apis_of, ask, labels, patchable, playing, remove, show_file
 from product import REPOSITORY, as_file, corvane, key_file
+from sound import write_noise
 
 pytestmark = pytest.mark.rig
 
@@ -270,7 +273,7 @@ def test_an_import_that_has_stopped_names_its_step_and_goes_on_with_the_delay_of
         assert (route["stream"], route["delay_samples"], labels(api)) == ("vocal", 0, {"wedge-1:1": "Drummer"})
 
 
-def test_a_previewed_restore_that_has_stopped_lists_its_mutes_and_keeps_a_later_one(tmp_path):
+def test_a_previewed_restore_that_has_stopped_mutes_nothing_and_keeps_a_later_one(tmp_path):
     def muted():
         return {(it["receiver"], it["output"]) for it in api.get("/outputs")["outputs"] if it["muted"]}
 
@@ -284,11 +287,34 @@ def test_a_previewed_restore_that_has_stopped_lists_its_mutes_and_keeps_a_later_
         body |= {"id": "back", "if_changes": api.send("POST", "/restore/preview", body).json["digest"]}
 
         stopped = stop_at_the_apply(plant, api, "/restore", body)
-        assert stopped["muted"] == [{"receiver": "array", "output": 1, "channels": 2}] and "left muted: array:1-2" in stopped["error"]
-        assert muted() == {("array", 1), ("array", 2), ("wedge-1", 1)}
+        assert stopped["muted"] == [] and muted() == {("wedge-1", 1)} and playing(plant, "array")
         ask(plant, "output", "mute", "array:2")
         done = finish(api, "/restore", body)
         assert (done["outcome"], done["reason"], muted()) == ("acknowledged", "left muted: array:2", {("array", 2)})
+
+
+def test_a_restore_lifts_no_mute_that_came_while_its_command_read_the_file(tmp_path):
+    slow = tmp_path / "slow"
+    os.mkfifo(slow)
+    with patchable(tmp_path) as (plant, api), ThreadPoolExecutor() as pool:
+        ask(plant, "backup", tmp_path / "backup")
+        ask(plant, "output", "mute", "wedge-1:1")
+        restore = pool.submit(ask, plant, "restore", slow, "--yes")
+        with slow.open("w") as file:
+            ask(plant, "output", "mute", "array:2")
+            file.write((tmp_path / "backup").read_text())
+        assert "left muted: array:2" in restore.result()
+        assert [(it["receiver"], it["output"]) for it in api.get("/outputs")["outputs"] if it["muted"]] == [("array", 2)]
+
+
+def test_a_preview_tells_that_the_apply_would_be_refused(tmp_path):
+    with patchable(tmp_path) as (plant, api):
+        ask(plant, "backup", tmp_path / "backup")
+        api.acknowledged(add("keys", "wedge-1"))
+        ask(plant, "show", "apply", as_file('latency = "6ms"' + show_file(tmp_path).read_text(), tmp_path / "later.toml"))
+        plant.fault("power-off", "node=wedge-1")
+        eventually(lambda: "would echo" in plant.ask("restore", tmp_path / "backup", "--preview").stderr)
+        assert "latency from 6ms" in ask(plant, "restore", tmp_path / "backup", "--preview", "--switched-off", "wedge-1")
 
 
 def test_a_sheet_that_is_sent_again_under_its_id_lists_no_change_that_it_will_not_make(tmp_path):
@@ -321,6 +347,18 @@ def test_a_file_that_goes_to_standard_output_has_nothing_added(tmp_path):
                 corvane(*words, "/dev/stdout", "--controller", api.address.geturl(), "--wait", PATIENCE_S, prefix=shell)
             assert "makes no change" in ask(plant, "restore", tmp_path / "backup", "--preview")
             assert (tmp_path / "show").read_text() == (tmp_path / "export").read_text()
+
+
+def test_an_export_needs_no_copy_of_a_wav_that_the_plant_plays(tmp_path):
+    write_noise(tmp_path / "walk-in.wav", 2)
+    text = show_file(tmp_path).read_text().replace("8] }]", '8] }, { name = "walk-in", from = "box", wav = "walk-in.wav" }]')
+    with running("up", as_file(text, tmp_path / "show.toml"), "--disks", tmp_path / "disks") as plant:
+        eventually(apis_of(plant)["control"].is_settled)
+        ask(plant, "route", "export", export := tmp_path / "export.toml")
+        (tmp_path / "walk-in.wav").rename(tmp_path / "elsewhere.wav")
+        assert "makes no change" in ask(plant, "show", "apply", export)
+        mistyped = as_file(export.read_text().replace("walk-in.wav", "walk-out.wav"), tmp_path / "mistyped.toml")
+        assert "there is no file" in ask(plant, "show", "apply", mistyped, code=2)
 
 
 def test_show_diff_tells_of_a_live_patch_that_an_apply_would_leave_wrong(tmp_path):

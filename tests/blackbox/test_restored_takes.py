@@ -6,7 +6,7 @@ from sound import RATE, write_noise
 from test_takes import SHOW, Studio, present_sample, read_take
 
 
-def test_a_restores_mute_is_a_marked_gap_in_a_take_though_the_crew_has_muted_too(tmp_path):
+def test_the_silence_of_a_restored_stream_is_a_marked_gap_in_a_take_though_the_crew_has_muted_too(tmp_path):
     take = tmp_path / "takes" / "rec-take-001.wav"
     with open_hall(tmp_path) as hall:
         studio = Studio(hall)

@@ -4,7 +4,7 @@ import pytest
 from live import PATIENCE_S, eventually, sleep
 from patching import add, ask
 from product import as_file
-from test_migration import final, plant_from
+from test_migration import SAMPLES, final, plant_from
 
 pytestmark = pytest.mark.rig
 
@@ -48,6 +48,17 @@ def test_a_retry_that_waited_for_a_rack_does_not_undo_a_later_patch(tmp_path):
     with unfinished(tmp_path, "retry") as (_, api, _):
         assert final(lambda: api.patch(add("mic", "wedge", 7), add("mic", "tower", 7), id="late"))["outcome"] == "superseded"
         assert {("wedge", 7, "mic"), ("tower", 7, "main")} <= api.routes()
+
+
+@pytest.mark.parametrize("lost", ["nothing", "store", "disks"])
+def test_a_plant_and_its_backup_still_know_which_delays_were_named(tmp_path, lost):
+    sample = SAMPLES / "named-delays"
+    with plant_from(tmp_path, "named-delays/plant.tar.xz", lost, "named-delays/show.toml") as (plant, api, _):
+        assert "makes no change" in ask(plant, "restore", sample / "tower.backup")
+        assert api.get("/backup")["senders"] == {"truck": ["10.1.0.99", "0.0.0.0"]}
+        later = (sample / "show.toml").read_text().replace("outputs = 3, delay_samples = 0", "outputs = 3, delay_samples = 96")
+        ask(plant, "show", "apply", as_file(later, tmp_path / "later.toml"))
+        assert [it["delay_samples"] for it in api.get("/routes")["routes"]] == [0, 0, 96]
 
 
 @pytest.mark.parametrize("lost", ["nothing", "store"])

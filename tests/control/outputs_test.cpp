@@ -29,15 +29,6 @@ TEST_F(Settings, AMuteWaitsNeitherForASlowStoreNorForAnAbsentReceiver) {
   EXPECT_FALSE(playing(2).empty());
 }
 
-TEST_F(Settings, ARestoresMuteThatAnUnmuteOvertakesIsNotAcknowledged) {
-  model.node(0).cut = {true, true};
-  const Reply restores = ask(set(rack(0), Setting::restore_mutes, 7));
-  ask(set(rack(0), Setting::mute, 0));
-  model.node(0).cut = {};
-  EXPECT_EQ(outcome_after(2s, restores), Outcome::superseded);
-  EXPECT_FALSE(is_muted(0));
-}
-
 TEST_F(Settings, AMuteThatAFullStoreCannotSaveTakesEffectAndCanBeTakenBack) {
   model.store().full = true;
   ask(add(0, 2, 1));

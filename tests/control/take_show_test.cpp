@@ -191,6 +191,7 @@ class RandomVersions : public NextVersion {
 TEST_F(RandomVersions, AnApplyChangesExactlyWhatItsFileChanges) {
   for (std::uint64_t seed = 1; seed <= 2000 && !HasFailure(); ++seed) {
     const auto [file, device_delay] = begin(seed);
+    const auto first_default = static_cast<std::uint32_t>(device.delay_samples);
     const bool has_same_default = device_delay == device.delay_samples;
     const Outputs was = as_written();
     const Outputs before = table.outputs();
@@ -202,7 +203,10 @@ TEST_F(RandomVersions, AnApplyChangesExactlyWhatItsFileChanges) {
       if (same_source(was[each], is[each])) {
         EXPECT_TRUE(same_source(after[each], before[each]));
         EXPECT_TRUE(!same_backup(was[each], is[each]) || same_backup(after[each], before[each]));
-        EXPECT_TRUE(was[each].delay() != is[each].delay() || after[each].delay() == before[each].delay());
+        // A route that keeps the device's old delay, when that changes, has begun to name it.
+        const bool is_first_named = is[each].stream() != 0 && !has_same_default && is[each].delay() == first_default;
+        EXPECT_TRUE(was[each].delay() != is[each].delay() ||
+                    after[each].delay() == (is_first_named ? is : before)[each].delay());
       } else {
         const bool keeps_the_crews = is[each].stream() == 0 && !same_source(before[each], was[each]);
         EXPECT_TRUE(same_source(after[each], keeps_the_crews ? before[each] : is[each]));

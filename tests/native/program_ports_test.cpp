@@ -228,7 +228,6 @@ TEST(ProgramPorts, OfARecorderIgnoreTheCrewsMuteAndMarkARestores) {
   };
   EXPECT_EQ(taken_under(ProgramPorts::User::program, {.muted = true}).first, 0);
   EXPECT_THAT(taken_under(ProgramPorts::User::recorder, {.muted = true}), testing::Pair(kPlayed, 0));
-  EXPECT_THAT(taken_under(ProgramPorts::User::recorder, {.muted = true, .is_restoring = true}), testing::Pair(0, 1));
 }
 
 TEST(ProgramOutputs, MarkEverySampleThatAMuteOrItsRampsHaveChanged) {

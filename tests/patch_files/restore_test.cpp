@@ -1,6 +1,6 @@
 // What a restore makes of votes, boxes, WAV files and earlier backups, and how it ends if it is left half done.
 #include "assembly/timing_settings.hpp"
-#include "patch_files/running_plant.hpp"
+#include "patch_files/random_crew.hpp"
 #include "show/boxes.hpp"
 #include "show/labels.hpp"
 #include "show/revise.hpp"
@@ -26,13 +26,12 @@ route = [{ stream = "mix", to = "amp" }]
 
 show::Show restored(const Backup& backup, const show::Show& running, const HeardBoxes& heard = {}) {
   const Restore restore = sound(restore_of(backup, running, heard));
-  return restore.edit ? sound(revise(running, sound(show::from_document(restore.edit->file)))) : running;
+  return restore.needs_edit ? sound(revise(running, sound(show::from_document(restore.edit.file)))) : running;
 }
 
 show::Node& amp_of(show::Show& show) { return show.nodes[find_node(show, "amp").value()]; }
 std::string box_of_amp(show::Show show) { return amp_of(show).box; }
 
-/// A test of an open bug must not fail in the usual way for any other reason.
 void must_take(const control::Reply& reply) { CORVANE_ASSERT(testing::Matches(IsAcknowledged())(reply)); }
 
 Backup as_the_first_builds_wrote(Backup backup) {
@@ -42,7 +41,7 @@ Backup as_the_first_builds_wrote(Backup backup) {
 
 TEST(ARestore, LeavesABlankPlantTheVotersThatItChose) {
   const show::Show two = parsed(kGig + "grandmaster = [{ name = 'gm2' }]");
-  EXPECT_FALSE(sound(restore_of(backup_of(sound(revise(parsed(kGig), two)), {}), two, {})).edit);
+  EXPECT_FALSE(sound(restore_of(backup_of(sound(revise(parsed(kGig), two)), {}), two, {})).needs_edit);
 }
 
 TEST(ARestore, GivesASpareItsPlaceUnlessALaterOneHasItOrOnlyTheFirstBoxIsRunning) {
@@ -206,7 +205,7 @@ TEST(ARestore, OnBlankBoxesKnowsThatALabelIsTheCrewsThoughTheFileHasItToo) {
   show::Show running = sound(revise(parsed(kGig), sound(with_labels(parsed(kGig), kick))));
   running = sound(revise(running, file_with_it));
   const Backup backup = sound(read_backup(write_backup(backup_of(running, {}))));
-  EXPECT_FALSE(sound(restore_of(backup, running, {})).edit);
+  EXPECT_FALSE(sound(restore_of(backup, running, {})).needs_edit);
   for (const show::Show& blank : {parsed(kGig), file_with_it}) {
     const show::Show later = sound(revise(restored(backup, blank), parsed(kGig)));
     EXPECT_THAT(later.streams[find_stream(later, "mics").value()].labels.texts, ElementsAre("Kick"));
@@ -248,9 +247,10 @@ class ARestoreThatRemovesAnUnheardRack : public testing::Test {
   }
 
   void expect_to_wait(FileSteps& steps) {
-    EXPECT_THAT(plant.run(steps).reason, HasSubstr("guest: it may play on"));
-    const StepReply waiting = go_on(plant.desk(), steps);
-    EXPECT_EQ(std::pair(waiting.step, waiting.reply.outcome), std::pair(Step::apply, Outcome::unavailable));
+    const control::Reply waiting = plant.run(steps);
+    EXPECT_THAT(waiting.reason, HasSubstr("guest: it may play on"));
+    EXPECT_EQ(waiting.outcome, Outcome::pending);
+    EXPECT_EQ(plant.desk().reply(steps.request.id).value().outcome, Outcome::pending);
   }
 
   RunningPlant plant{parsed(std::string(kGig).insert(
@@ -277,17 +277,40 @@ TEST_F(ARestoreThatRemovesAnUnheardRack, WaitsTooWhenItIsRunAgainUntilTheRackIsN
   EXPECT_THAT(plant.run(again), IsAcknowledged());
 }
 
-TEST(ARestore, DISABLED_PlaysALaterStreamUntilItsRoutesSwitch) {
+TEST_F(ARestoreThatRemovesAnUnheardRack, EndsUnderItsOwnIdOnceTheRackIsNamedAsOff) {
+  expect_to_wait(first);
+  first.switched_off = {"guest"};
+  EXPECT_THAT(plant.run(first), IsAcknowledged());
+}
+
+TEST(ARestore, PlaysALaterStreamUntilItsRoutesSwitch) {
   RunningPlant plant(parsed(kGig));
   const Backup backup = plant.back_up();
   const std::string later =
       std::string(kGig).insert(kGig.find(R"({ name = "mics")"), "{ name = 'dj', from = 'desk' }, ");
   must_take(plant.apply(parsed(later)));
-  must_take(plant.ask(Patch{{{Verb::add, "amp", 0, "dj"}}}));
+  must_take(
+      plant.ask(Patch{.edits = {{Verb::add, "amp", 0, "dj"}}, .settings = {{"amp", 0, 2, control::Setting::lock, 1}}}));
   bool was_silent = false;
   plant.model.on_tick = [&] { was_silent |= plant.model.node(0).playing().empty(); };
   must_take(plant.restore(backup));
   EXPECT_FALSE(was_silent);
+}
+
+TEST(ARestore, ThatHasSwitchedItsRoutesAndIsThenRefusedIsSupersededThoughTheStoreIsLost) {
+  RunningPlant plant(parsed(kGig));
+  const Backup backup = plant.back_up();
+  must_take(plant.apply(sound(with_stream(plant.show(), {.name = "dj", .from = "desk"}))));
+  must_take(plant.ask(Patch{{{Verb::add, "amp", 0, "dj"}}}));
+  FileSteps steps = plant.steps_to_restore(backup);
+  steps.edit.value().mistake = "it does not fit";
+  for (const bool loses_store : {false, true, false}) {
+    EXPECT_EQ(plant.run(steps).outcome, Outcome::superseded);
+    plant.model.controller().power_off();
+    if (loses_store) plant.model.store().contents.clear();
+    plant.model.controller().power_on();
+    plant.model.run_for(3s);
+  }
 }
 
 /// The backup has `mics` on 239.1.0.77. That stream has been removed since, and a foreign one patched.
@@ -298,13 +321,34 @@ control::Reply restore_beside_a_guest_on(wire::Ipv4 group) {
   const media::Flow flow{{}, {group, 5004}};
   const media::Stream guest{0, media::AudioFormat{}, {flow, flow}, {{96, 16, 0}}};
   must_take(plant.ask(Patch{{{.receiver = "amp", .output = 2, .stream = "guest", .foreign = guest}}}));
+  plant.model.on_tick = [&] {
+    const bool is_saved_show = find_stream(plant.show(), "mics").has_value();
+    const bool clashes = group == wire::Ipv4::of(239, 1, 0, 77);
+    EXPECT_FALSE(clashes && is_saved_show && plant.model.node(0).playing().size() > 1);
+  };
   return plant.restore(backup);
 }
 
-// tests/bugs/later-foreign-group-stops-a-restore
-TEST(ARestore, DISABLED_IsNotStoppedByTheGroupOfALaterForeignRoute) {
+TEST(ARestore, IsNotStoppedByTheGroupOfALaterForeignRoute) {
   must_take(restore_beside_a_guest_on(wire::Ipv4::of(239, 1, 0, 78)));
   EXPECT_THAT(restore_beside_a_guest_on(wire::Ipv4::of(239, 1, 0, 77)), IsAcknowledged());
+}
+
+TEST(ASheet, MayRepeatAForeignRouteThatTheShowNowTakesInAndNamesTheRowOfANewOne) {
+  RunningPlant plant(parsed(kGig));
+  const media::Stream guest = media::foreign_stream(sound(wire::parse_sdp(kFeedSdp)));
+  must_take(plant.ask(Patch{{{.receiver = "amp", .output = 2, .stream = "guest", .foreign = guest}}}));
+  must_take(plant.apply(parsed(
+      std::string(kGig).insert(kGig.find(R"({ name = "mics")"),
+                               fmt::format("{{ name = 'truck', from = 'desk', sdp = '''{}''' }}, ", kFeedSdp)))));
+  const auto import = [&](const std::string& text) {
+    return import_of(sound(read_sheet(text)), plant.show(), plant.tables(), {}, false);
+  };
+  Patch same = sound(import(write_sheet(rows_of(plant.show(), plant.tables(), true)))).patch;
+  same.purpose = "import";
+  EXPECT_THAT(plant.ask(same), IsAcknowledged());
+  EXPECT_THAT(import("receiver,output,stream,channel\namp,1,guest,1").error().message,
+              testing::AllOf(HasSubstr("row 2: "), HasSubstr("takes in as truck")));
 }
 
 TEST(ASheet, ForAPlantThatIsOffIsQueuedWithItsLabels) {

@@ -35,27 +35,36 @@ class RunningPlant {
   control::ControllerApi& desk() { return model.controller().desk.value(); }
   show::Show show() { return sound(show::from_document(desk().show()->document)); }
 
+  Snapshot tables() { return snapshot_of(desk().devices(), desk().scenes()); }
+
   control::Reply ask(control::Action action) {
-    const control::Request request{.id = next_id(), .who = "crew", .action = std::move(action), .has_new_id = true};
+    const control::Request request = request_for(std::move(action));
     return until_final([&] { return desk().submit(request); });
+  }
+
+  control::Request request_for(control::Action action) {
+    return {.id = next_id(), .who = "crew", .action = std::move(action), .has_new_id = true};
   }
 
   control::Reply apply(const show::Show& file) {
     return ask(control::ApplyShow{.file = to_document(file), .may_remove = {"*"}});
   }
 
-  Backup back_up() {
-    const Backup made = backup_of(show(), snapshot_of(desk().devices(), desk().scenes()));
+  Backup back_up(const FeedSenders& senders = {}) {
+    const Backup made = backup_of(show(), tables(), senders);
     return sound(read_backup(sound(write_and_read_back(made, show()))));
   }
 
-  FileSteps steps_to_restore(const Backup& backup) {
-    Restore restore = sound(restore_of(backup, show(), boxes_heard_by(desk())));
+  FileSteps steps_to_restore(const Backup& backup, const FeedSenders& senders = {}) {
+    HeardBoxes heard = boxes_heard_by(desk());
+    heard.senders = senders;
+    Restore restore = sound(restore_of(backup, show(), heard, tables()));
     restore.patch.purpose = "restore";
     return {.request = {next_id(), "crew", std::move(restore.patch)},
-            .edit = std::move(restore.edit),
+            .edit = restore.needs_edit ? std::optional(std::move(restore.edit)) : std::nullopt,
             .base = desk().show()->version,
-            .changed_streams = std::move(restore.changed_streams)};
+            .asked_after = desk().last_order(),
+            .early = std::move(restore.early)};
   }
 
   control::Reply restore(const Backup& backup) {

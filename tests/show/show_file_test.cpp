@@ -187,10 +187,14 @@ to = "far"
 
 TEST(Export, ForTheCrewHasEverySettingThatIsNoDefault) {
   const Show show = sound(parse_show(kEverySetting));
-  EXPECT_EQ(to_toml(sound(parse_show(to_toml_for_crew(show)))), to_toml(show));
+  Show exported = sound(parse_show(to_toml_for_crew(show)));
+  for (std::size_t each = 0; each < show.routes.size(); ++each)
+    exported.routes[each].pins_delay = show.routes[each].pins_delay;
+  for (ForeignRoute& each : exported.foreign_routes) each.route.pins_delay = false;
+  EXPECT_EQ(to_toml(exported), to_toml(show));
 }
 
-TEST(Export, ForTheCrewHasNoDefaultAndNoKeyOfTheSimulator) {
+TEST(Export, ForTheCrewHasOnlyTheDefaultsThatAnApplyWouldNotSet) {
   const std::string text = to_toml_for_crew(sound(parse_show(R"(
 device = [{ name = "desk", kind = "console", grandmaster = true }, { name = "amp", kind = "amplifier" }]
 stream = [{ name = "main", from = "desk", channels = 2 }]
@@ -198,9 +202,9 @@ route = [{ stream = "main", to = "amp" }])")));
   std::set<std::string> keys;
   for (const std::string_view line : split(text, '\n')) keys.emplace(line.substr(0, line.find(" = ")));
   keys.erase("");
-  EXPECT_THAT(keys,
-              testing::UnorderedElementsAre("name", "latency", "[[device]]", "id", "kind", "grandmaster", "outputs",
-                                            "[[stream]]", "from", "channels", "[[route]]", "stream", "to", "output"));
+  EXPECT_THAT(keys, testing::UnorderedElementsAre("name", "latency", "[[device]]", "id", "kind", "grandmaster",
+                                                  "outputs", "[[stream]]", "from", "channels", "[[route]]", "stream",
+                                                  "to", "output", "card_inputs", "delay_samples"));
 }
 
 TEST(Export, EverySettingSurvivesARoundTrip) {

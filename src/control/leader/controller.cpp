@@ -110,6 +110,11 @@ Result<std::vector<Loss>> Controller::losses(const ApplyShow& apply) const {
   return as_long_work([&] { return std::as_const(term()->show()).applies().losses(apply, now_()); });
 }
 
+Result<std::vector<Loss>> Controller::check(const ApplyShow& apply) const {
+  if (!term()) return fail("this controller does not lead");
+  return as_long_work([&] { return std::as_const(term()->show()).applies().check(apply, now_()); });
+}
+
 bool Controller::may_have_old_show() const {
   if (!term() || !term()->show().why_no_requests(now_()).empty()) return true;
   // A live device is not ahead of the store.

@@ -67,7 +67,10 @@ class Controller final : public ControllerApi {
   bool may_have_old_show() const override;
   Backing show_backing() const override;
   std::vector<std::string> unheard_keepers() const override;
+  Result<std::vector<Loss>> check(const ApplyShow& apply) const override;
   std::vector<Progress> pending_removals() const override;
+  std::uint64_t last_order() const override;
+  std::vector<ReceiverOutputs> mutes_set_after(std::uint64_t after) const override;
   std::vector<Stranger> strangers() const override;
   std::vector<Fork> forks() const override;
   std::vector<Trouble> troubles() const override;

@@ -61,6 +61,24 @@ Result<> check_no_drift(const media::Stream& foreign, const Plant& plant, const 
   return {};
 }
 
+/// A sheet repeats every route, and one that plays already is no new mistake.
+bool changes_no_source(const Edit& edit, const Receivers& receivers) {
+  const auto is_named = [&](const auto& it) {
+    return it.second.device().name == edit.receiver && !it.second.device().removed;
+  };
+  const auto receiver = std::ranges::find_if(receivers.mirrors(), is_named);
+  if (edit.verb != Verb::add || !edit.channels || receiver == receivers.mirrors().end()) return false;
+  const Outputs outputs = receiver->second.outlook_of_routes().outputs();
+  const StreamKey key = stream_key(foreign_source(edit.stream, *edit.foreign).stream);
+  for (std::size_t each = 0; each < *edit.channels; ++each) {
+    const std::size_t output = edit.output + each;
+    if (output >= outputs.size() || outputs[output].stream() != key ||
+        outputs[output].channel() != edit.first_channel + each)
+      return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 Result<> check_clocks(const Request& request, const Receivers& receivers, const NodeStatuses& statuses, LocalTime now) {
@@ -70,11 +88,12 @@ Result<> check_clocks(const Request& request, const Receivers& receivers, const 
   const media::Stream* last = nullptr;
   for (const Edit& edit : patch->edits) {
     if (!edit.foreign || (last != nullptr && *last == *edit.foreign)) continue;
-    last = &*edit.foreign;
-    Result<> sound = check_not_taken_in(*last, plant, statuses, now).and_then([&] {
-      return check_no_drift(*last, plant, receivers, now);
+    Result<> sound = check_not_taken_in(*edit.foreign, plant, statuses, now).and_then([&] {
+      return check_no_drift(*edit.foreign, plant, receivers, now);
     });
-    if (!sound) return sound;
+    if (sound) last = &*edit.foreign;
+    if (sound || (!patch->purpose.empty() && changes_no_source(edit, receivers))) continue;
+    return sound;
   }
   return {};
 }

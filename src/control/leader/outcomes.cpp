@@ -24,6 +24,12 @@ constexpr char kAwaitsKeepers[] =
 /// The register has it, and no receiver.
 bool is_recorded(const RequestLog::Entry& entry) { return entry.receivers.empty() && !entry.awaits_all; }
 
+/// The patch of a restore goes out as soon as its show runs, since outputs may be silent until then.
+std::optional<Progress> awaited_show(const RequestLog::Entry& entry, const ShowLeader& show, LocalTime now) {
+  const bool restores = entry.recalls == kNoScene && entry.reply.refusal == Refusal::none;
+  return restores ? show.applies().unsettled(now) : std::nullopt;
+}
+
 /// `unavailable` marks a receiver that had no part, until the request ends.
 Outcome outcome_of(const Receipt& receipt) {
   switch (receipt.result()) {
@@ -114,6 +120,7 @@ Reply Outcomes::tell(const RequestLog& log, const Entry& entry, LocalTime now) c
             : receivers_.gate().waits_for(mirror, now);
   }
   drop_those_with_no_part(reply);
+  if (const std::optional<Progress> show = awaited_show(entry, show_, now)) reply.receivers.push_back(*show);
   const auto waiting = std::ranges::find(reply.receivers, Outcome::pending, &Progress::outcome);
   const bool lacks_only_keepers = waiting == reply.receivers.end() && awaits_keepers(log, entry, now);
   const char* of_keepers = entry.awaits_keepers ? kAwaitsKeepers : "the controller is asking the show's keepers";
@@ -382,7 +389,7 @@ void Outcomes::review(Key key, LocalTime now) {
   if (entry.reply.outcome == Outcome::unavailable) found.edit().reply.outcome = Outcome::pending;
   if (std::ranges::count(entry.reply.receivers, Outcome::pending, &Progress::outcome) > 0) return;
   note_doubts(key, found);
-  if (awaits_keepers(*found.log, entry, now)) return void(watched_.insert(key));
+  if (awaits_keepers(*found.log, entry, now) || awaited_show(entry, show_, now)) return void(watched_.insert(key));
   if (entry.awaits_all && receivers_.freshness().unheard()) return void(awaiting_all_.insert(key));
   awaiting_all_.erase(key);
   if (!entry.awaits_all || !awaits_witness(key, entry, now)) conclude(key, found);

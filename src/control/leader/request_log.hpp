@@ -75,6 +75,8 @@ class RequestLog {
 
   std::vector<LogEntry> list(std::uint64_t after, std::size_t most) const;
 
+  std::uint64_t last_number() const { return entries_.empty() ? 0 : entries_.rbegin()->first; }
+
   bool has_unsaved() const { return !unsaved_.empty() || !saving_.empty() || !dated_.empty() || !dating_.empty(); }
 
   /// Adds what has changed since the last end_save().

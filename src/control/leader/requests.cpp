@@ -234,10 +234,13 @@ std::string Requests::who_must_be_heard(const Try& asked, const Parts& parts) co
                            ? "if it is a new request, give it a new id, or run its command without --id"
                            : "if it is a new request, send it with a ticket, or with no id";
   const auto is_this_leaders = [](const auto& it) { return it.second.op.request() != 0 && !it.second.inherited; };
+  // A restore's apply may have silenced outputs, and its patch replaces whatever has been asked since.
+  const auto* patch = std::get_if<Patch>(&asked.request.action);
+  const bool ends_a_restore = patch && patch->restores && asked.request.is_half_done;
   for (const Mirror* each : receivers_.freshness().those_that_may_have_more()) {
     const Mirror& mirror = *each;
     const Uid uid = mirror.device().uid;
-    const bool has_a_part = parts.size() > 1 && parts.contains(uid);
+    const bool has_a_part = parts.size() > 1 && parts.contains(uid) && !ends_a_restore;
     // The others would take a retry after what has been asked since, and this receiver may have taken it before.
     if (may_be_a_copy || (has_a_part && outcomes_.is_retry(asked.key) &&
                           (may_have_ended || std::ranges::any_of(mirror.mailbox().entries(), is_this_leaders)))) {

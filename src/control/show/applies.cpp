@@ -271,7 +271,8 @@ Result<Applies::Proposal> Applies::propose(const ApplyShow& apply, std::uint64_t
                                                              context_.show.document, apply.file, revision);
   if (!next) return tl::unexpected(next.error());
 
-  ApplyPlan plan = plan_apply(known, *next, apply.switched_off, leaving(), apply.kind == Kind::keep);
+  ApplyPlan plan =
+      plan_apply(known, *next, apply.switched_off, leaving(), apply.kind == Kind::keep, apply.then_patched);
   // A merge is planned without the tables of the other side.
   for (proto::ApplyPart& part : *plan.receipt.mutable_parts()) {
     if (apply.kind == Kind::apply) break;
@@ -385,7 +386,10 @@ Reply Applies::submit(const Request& request, std::uint64_t digest, LocalTime no
     const bool is_new = !find_receipt(context_.shared.latest(), key, digest);
     if (!proposal && (is_new || !context_.shared.may_write())) {
       proposal.error().id = request.id;
-      return proposal.error().outcome == Outcome::refused ? record(proposal.error(), digest) : proposal.error();
+      if (proposal.error().outcome != Outcome::refused) return proposal.error();
+      // The keepers outlive the log, which alone would know that an earlier step has been made.
+      if (request.is_half_done) supersede_if_refused(proposal.error());
+      return record(proposal.error(), digest);
     }
     if (is_new) write(request, digest, std::move(*proposal));
   }

@@ -71,6 +71,13 @@ class Applies {
 
   Result<std::vector<Loss>> losses(const ApplyShow& apply, LocalTime now) const;
 
+  /// See ControllerApi::check().
+  Result<std::vector<Loss>> check(const ApplyShow& apply, LocalTime now) const;
+
+  /// What the running show waits for until every box in reach has saved it, and every removed receiver is silent.
+  /// A restore is not over until this is empty, whichever request made that version.
+  std::optional<Progress> unsettled(LocalTime now) const;
+
   /// Whether a version that has yet to commit removes or narrows this stream or device.
   bool is_being_removed(Uid uid) const { return being_removed_.contains(uid); }
 

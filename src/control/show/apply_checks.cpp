@@ -39,6 +39,13 @@ Verdict check_leader(const ApplyFacts& facts, const ApplyCase& asked) {
                      "once the new one leads");
 }
 
+bool is_armed_with(const Table& table, StreamKey key) {
+  const auto has_it = [key](const proto::Route& it) { return it.stream() == key || it.backup() == key; };
+  return std::ranges::any_of(table.cues(), [&](const proto::Cue* it) {
+    return it->fired() == 0 && it->scheduled() && std::ranges::any_of(it->edits(), has_it, &proto::Edit::route);
+  });
+}
+
 /// Whether a scene, an armed change or a route that is not among the file's `feeds` has that stream.
 bool is_the_crews_too(const Table& table, const media::Stream& stream, const Feeds& feeds) {
   const StreamKey key = stream_key(stream);
@@ -67,7 +74,8 @@ Verdict check_foreign_streams(const ApplyFacts& facts, const ApplyCase& asked) {
     for (const Table* table : {&mirror.table(), &mirror.outlook()}) {
       for (const auto& each : table->sources()) {
         const Source& source = *each.second;
-        if (!is_foreign_key(each.first)) continue;
+        // A restore takes a later foreign route away before its apply, and replaces the scenes afterwards.
+        if (!is_foreign_key(each.first) || (restores && !is_armed_with(*table, each.first))) continue;
         const auto is_rival = [&](const Plant::Stream& own) {
           return !own.removed && ((!restores && own.source.name == source.name) ||
                                   media::shares_a_group(source.stream, own.source.stream));
@@ -78,7 +86,7 @@ Verdict check_foreign_streams(const ApplyFacts& facts, const ApplyCase& asked) {
         // The last file's own foreign routes go with that file.
         const Feeds& feeds = mirror.device().feeds;
         if (std::ranges::count(feeds, source.stream.id, &Feed::stream) > 0 &&
-            (restores || !is_the_crews_too(*table, source.stream, feeds)))
+            !is_the_crews_too(*table, source.stream, feeds))
           continue;
         return must_refuse(Refusal::invalid, fmt::format("the stream \"{}\" has the name or a group of the foreign "
                                                          "stream \"{}\" on {}; change it, or first remove "

@@ -44,6 +44,7 @@ bool sounds_the_same(const NodeSettings& one, const NodeSettings& other) {
 struct Use {
   Feed feed;
   const Source* source = nullptr;
+  bool names_delay = false;  ///< in a file
 
   /// Whether the two would play the same on any output that they share.
   bool agrees_with(const Use& other) const {
@@ -52,14 +53,18 @@ struct Use {
            feed.first_channel - feed.outputs.first == other.feed.first_channel - other.feed.outputs.first;
   }
   bool operator==(const Use& other) const {
-    return agrees_with(other) && feed.outputs == other.feed.outputs && feed.delay_samples == other.feed.delay_samples;
+    return agrees_with(other) && feed.outputs == other.feed.outputs && feed.delay_samples == other.feed.delay_samples &&
+           names_delay == other.names_delay;
   }
 };
 using Uses = std::vector<Use>;
 
 Uses uses_in_file(const Plant& plant, const Plant::Device& device) {
   Uses uses;
-  for (const Feed& feed : device.feeds) uses.push_back({feed, &plant.stream(feed.stream).source});
+  for (const Feed& feed : device.feeds) {
+    uses.push_back({feed, &plant.stream(feed.stream).source,
+                    feed.delay_samples != device.delay_samples || device.pins_delay(feed)});
+  }
   return uses;
 }
 
@@ -75,7 +80,7 @@ void cut(Uses& uses, const Use& gone, bool only_where_it_plays) {
   for (const Use& use : std::exchange(uses, {})) {
     Feeds left{use.feed};
     if (!only_where_it_plays || use.agrees_with(gone)) control::apply({{gone.feed.outputs}, {}}, left);
-    for (const Feed& feed : left) uses.push_back({feed, use.source});
+    for (const Feed& feed : left) uses.push_back({feed, use.source, use.names_delay});
   }
 }
 
@@ -241,7 +246,9 @@ void note_dropped_and_delayed(const Plant::Device& device, const Uses& dropped, 
   for (const Use& use : gained) {
     const auto old =
         std::ranges::find_if(dropped, [&](auto& it) { return it.feed.outputs.overlaps(use.feed.outputs); });
-    if (use.feed.delay_samples != (old == dropped.end() ? device.delay_samples : old->feed.delay_samples))
+    const bool is_first_named = use.names_delay && (old == dropped.end() || !old->names_delay);
+    if (is_first_named ||
+        use.feed.delay_samples != (old == dropped.end() ? device.delay_samples : old->feed.delay_samples))
       note(use, *part.add_delayed()).set_delay(use.feed.delay_samples);
   }
 }
@@ -310,9 +317,11 @@ Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& 
   const Uses outgoing = uses_in(table, table.outgoing());
   for (const Use& use : outgoing) finder.fit(use, {});
 
-  const Uses after = uses_in_file(next, *device);
-  const Uses before =
+  Uses after = uses_in_file(next, *device);
+  Uses before =
       device->file_patching == FilePatching::changes ? uses_in_file(facts.show.plant, mirror.device()) : after;
+  // A route that keeps its delay, and only stops naming it, is no change.
+  for (Use& use : before) use.names_delay &= std::ranges::count(after, Use{use.feed, use.source}) == 0;
   Uses dropped;
   Uses gained;
   for (const auto& [file, other, own] : {std::tie(before, after, dropped), std::tie(after, before, gained)}) {
@@ -362,6 +371,30 @@ Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& 
   return streams;
 }
 
+/// The edits name things as `plant` does.
+void add_streams_of(const std::vector<Edit>& edits, const Plant& plant, std::map<Uid, Streams>& wanted) {
+  if (edits.empty()) return;
+  std::map<std::string_view, Uid> devices;
+  std::map<std::string_view, StreamKey> streams;
+  for (const Plant::Device& it : plant.devices) {
+    if (!it.removed) devices[it.name] = it.uid;
+  }
+  for (const Plant::Stream& it : plant.streams) {
+    if (!it.removed) streams[it.source.name] = stream_key(it.source.stream);
+  }
+  for (const Edit& edit : edits) {
+    if (!devices.contains(edit.receiver)) continue;
+    Streams& its = wanted[devices.at(edit.receiver)];
+    if (edit.foreign) {
+      const Source source = foreign_source(edit.stream, *edit.foreign);
+      plant.learn({source});
+      its.insert(stream_key(source.stream));
+    } else if (streams.contains(edit.stream)) {
+      its.insert(streams.at(edit.stream));
+    }
+  }
+}
+
 }  // namespace
 
 const Plant::Device* same_in(const Plant& plant, const Plant::Device& device) {
@@ -405,7 +438,7 @@ bool shrinks(const Plant::Stream& stream, const Plant& next) {
 }
 
 ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next, const std::vector<std::string>& switched_off,
-                     const Leaving& leaving, bool ends_a_fork) {
+                     const Leaving& leaving, bool ends_a_fork, const std::vector<Edit>& then_patched) {
   const Plant& current = facts.show.plant;
   next.plant.foreign.insert(current.foreign.begin(), current.foreign.end());
   ApplyPlan plan;
@@ -469,6 +502,7 @@ ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next, const st
     const bool must_save = next.reuses_a_name && old.outputs > 0 && !covers(switched_off, old.name);
     if (part.proof() != proto::ApplyPart::SAVED || must_save) *plan.receipt.add_parts() = std::move(part);
   }
+  add_streams_of(then_patched, next.plant, wanted);
   for (const auto& [device, streams] : wanted) afterwards.claim(device, streams);
   plan.room = afterwards.check().and_then([&] { return meanwhile.admit(wanted); });
   for (const Uid device : unheard) wanted.erase(device);

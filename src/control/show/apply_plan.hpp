@@ -33,7 +33,7 @@ using Leaving = std::map<Uid, Streams>;
 /// It changes nothing.
 ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next,
                      const std::vector<std::string>& switched_off = {}, const Leaving& leaving = {},
-                     bool ends_a_fork = false);
+                     bool ends_a_fork = false, const std::vector<Edit>& then_patched = {});
 
 /// What `next` takes from the routes that the receivers on another side of a fork say they play.
 std::vector<Loss> losses_on_fork(const ApplyFacts& facts, const ShowId& fork, const CompiledShow& theirs,

@@ -43,9 +43,7 @@ constexpr media::OutputLevel kLoudest{.gain = media::kMostGain};
 
 /// The ceiling that keeps `loud` down to `quiet`, and no further.
 media::OutputLevel ceiling_between(media::OutputLevel quiet, media::OutputLevel loud) {
-  return {.muted = quiet.muted && !loud.muted,
-          .gain = quiet.gain < loud.gain ? quiet.gain : media::kMostGain,
-          .is_restoring = quiet.is_restoring && !loud.is_restoring};
+  return {.muted = quiet.muted && !loud.muted, .gain = quiet.gain < loud.gain ? quiet.gain : media::kMostGain};
 }
 
 /// The switch by which the outputs follow the present table.
@@ -195,9 +193,6 @@ void OutputDriver::add_ceiling(std::size_t index, const OutputState& wanted, med
   if (index == asked_.size()) asked_.push_back(asked);
   Ceiling ceiling{ceiling_between(std::exchange(asked_[index], asked), asked), switcher.tails().played_out(index)};
   if (ceiling.most == kLoudest) return;
-  // The stream has kept its name, but what it carried before the restore may still be in the output's delay.
-  if (ceiling.most.is_restoring)
-    ceilings_.emplace(index, Ceiling{ceiling.most, switcher.tails().silent_from(index, now)});
   if (switcher.tails().is_losing_a_source(index, wanted)) ceiling.awaited_switch = next_switch(switcher);
   if (ceiling.awaited_switch != 0 || now < ceiling.ends) ceilings_.emplace(index, ceiling);
 }
@@ -223,7 +218,6 @@ OutputSettings OutputDriver::held_down(std::size_t index, OutputSettings setting
   const auto keep_under = [&](const auto& limits) {
     for (auto [each, end] = limits.equal_range(index); each != end; ++each) {
       if (each->second.most.muted) settings[Setting::mute] = 1;
-      settings.is_restoring |= each->second.most.is_restoring;
       settings[Setting::gain] = std::min(settings[Setting::gain], each->second.most.gain);
     }
   };

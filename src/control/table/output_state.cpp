@@ -13,7 +13,6 @@ OutputState::OutputState(const proto::Output& stored)
       patched_by_(stored.patched_by()),
       delayed_by_(stored.delayed_by()),
       unmuted_by_(stored.unmuted_by()),
-      settings_{.is_restoring = stored.is_restoring()},
       continues_(stored.continues()),
       on_backup_(stored.on_backup()) {
   for (int each = 0; each < std::min<int>(stored.settings_size(), kKeptSettings); ++each)
@@ -29,7 +28,6 @@ void OutputState::write_to(proto::Output& stored) const {
   stored.set_patched_by(patched_by_);
   stored.set_delayed_by(delayed_by_);
   stored.set_unmuted_by(unmuted_by_);
-  stored.set_is_restoring(settings_.is_restoring);
   stored.set_continues(continues_);
   stored.set_on_backup(on_backup_);
   const auto& values = settings_.values;

@@ -13,13 +13,9 @@ void put_step_of_restore(OutputState& output, Setting step, std::uint32_t tag) {
   const bool is_muted = setting_of(output, Setting::mute) != 0;
   if (step == Setting::restore_begins && is_muted) {
     output.set_unmuted_by(tag);
-  } else if (step == Setting::restore_mutes) {
-    output.settings().is_restoring = true;
-    if (is_muted) return;
+  } else if (step == Setting::restore_mutes && !is_muted) {
     put_setting(output, Setting::mute, 1);
     output.set_unmuted_by(tag);
-  } else if (step == Setting::restore_ends && output.unmuted_by() == 0) {
-    output.settings().is_restoring = false;
   } else if (step == Setting::restore_ends && output.unmuted_by() == tag) {
     put_setting(output, Setting::mute, 0);
   }
@@ -30,7 +26,6 @@ void put_step_of_restore(OutputState& output, Setting step, std::uint32_t tag) {
 void put_setting(OutputState& output, Setting setting, std::int32_t value) {
   if (setting >= Setting::tone) return put_step_of_restore(output, setting, static_cast<std::uint32_t>(value));
   if (setting == Setting::mute) output.set_unmuted_by(0);
-  if (setting == Setting::mute && value == 0) output.settings().is_restoring = false;
   output.settings()[setting] = static_cast<std::int16_t>(value);
 }
 
@@ -95,9 +90,6 @@ bool has_changed_settings(const proto::Receipt& receipt, const Outputs& before, 
     const std::size_t end = std::min(std::size_t{range.first()} + range.count(), before.size());
     for (std::size_t index = range.first(); index < end; ++index) {
       if (index >= after.size()) return true;
-      if (has_set(receipt, Setting::restore_mutes, range) && before[index].settings().is_restoring &&
-          setting_of(before[index], Setting::mute) > setting_of(after[index], Setting::mute))
-        return true;
       for (std::size_t each = 0; each < kKeptSettings; ++each) {
         const auto setting = static_cast<Setting>(each);
         if (has_set(receipt, setting, range) && setting_of(before[index], setting) != setting_of(after[index], setting))

@@ -655,6 +655,7 @@ void set_show(proto::Op& op, std::uint64_t id, std::uint64_t number, const Plant
   for (const Feed& feed : device.feeds) {
     proto::Route& route = *show.add_routes() = make_route(feed.outputs, name(feed.stream), feed.first_channel);
     route.set_delay(feed.delay_samples);
+    route.set_pins_delay(device.pins_delay(feed));
     if (!feed.backup) continue;
     route.set_backup(name(feed.backup->stream));
     route.set_backup_channel(feed.backup->first_channel);

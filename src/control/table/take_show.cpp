@@ -223,7 +223,14 @@ void keep_result(Table& table, RequestKey request, const Outputs& result) {
 struct FileOutput {
   OutputState output;
   Span route{};  ///< all the outputs of the file's route that feeds it
+  bool names_delay = false;
 };
+
+/// Whether the next file gives the output a delay of its own, where the last gave it another or none.
+bool names_new_delay(const FileOutput& was, const FileOutput& is) {
+  return is.names_delay && (!was.names_delay || was.output.delay() != is.output.delay());
+}
+
 using FileOutputs = std::vector<FileOutput>;
 
 FileOutputs outputs_in(const proto::ShowPart& file, std::size_t count) {
@@ -231,7 +238,8 @@ FileOutputs outputs_in(const proto::ShowPart& file, std::size_t count) {
   for (FileOutput& each : outputs) each.output.set_delay(file.delay());
   for (const proto::Route& route : file.routes()) {
     for (std::uint32_t each = 0; each < route.count() && std::size_t{route.output()} + each < count; ++each) {
-      auto& [output, span] = outputs[route.output() + each];
+      auto& [output, span, names_delay] = outputs[route.output() + each];
+      names_delay = route.pins_delay() || route.delay() != file.delay();
       span = {static_cast<media::OutputId>(route.output()), static_cast<std::uint16_t>(route.count())};
       output.set_stream(route.stream());
       output.set_channel(route.channel() + each);
@@ -308,6 +316,7 @@ class FileEdits {
 
   void add_route(proto::Route route) {
     route.clear_delay();
+    route.clear_pins_delay();
     for (std::uint32_t first = 0, end = 0; first < std::min<std::size_t>(route.count(), own_.size()); first = ++end) {
       // A file's route that the crew has patched already, as a part of a wider one, leaves that whole.
       bool is_the_crews = true;
@@ -321,17 +330,17 @@ class FileEdits {
     }
   }
 
-  /// A route that has only the device's delay counts as naming none.
   bool takes_new_delay(std::uint32_t index) const {
     const OutputState& own = own_[index];
     const OutputState& was = was_[index].output;
     const OutputState& is = is_[index].output;
     if (own.delay() == is.delay() || later_.delayed.contains(index)) return false;
     if (is_[index].route.count == 0) return own.delay() == old_.delay() && (own.stream() == 0 || !has_named_delay(own));
+    if (names_new_delay(was_[index], is_[index])) return true;
     if (was_[index].route.count > 0 && was.delay() == is.delay()) return false;
-    const bool is_edited = is.delay() != next_.delay() || (same_source(was, is) && was.delay() != old_.delay());
+    const bool has_lost_its_delay = same_source(was, is) && was.delay() != old_.delay();
     const bool is_a_dropped_routes = was_[index].route.count == 0 && own.stream() == 0 && own.delayed_by() == 0;
-    return is_edited || own.delay() == was.delay() || is_a_dropped_routes;
+    return has_lost_its_delay || own.delay() == was.delay() || is_a_dropped_routes;
   }
 
   /// A backup that the crew has set stays, unless the file has a new one.
@@ -401,7 +410,7 @@ std::vector<bool> outputs_between(const proto::ShowPart& old, const proto::ShowP
   const FileOutputs was = outputs_in(old, outputs.size());
   const FileOutputs is = outputs_in(next, outputs.size());
   for (std::size_t index = 0; index < outputs.size(); ++index) {
-    changed[index] = !is_same_route(was[index], is[index]) ||
+    changed[index] = !is_same_route(was[index], is[index]) || names_new_delay(was[index], is[index]) ||
                      (is[index].route.count > 0 && was[index].output.delay() != is[index].output.delay());
   }
   return changed;

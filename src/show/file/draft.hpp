@@ -16,6 +16,7 @@ struct Draft {
   Show show;
   const Show* sent_to = nullptr;  ///< see LoadOptions
   bool wavs_may_be_missing = false;
+  std::function<bool(const std::filesystem::path&)> plant_has_wav;
   bool is_for_apply = false;
   std::filesystem::path folder;  ///< of the show file, from which WAV files are named
   Directory devices{"device"};

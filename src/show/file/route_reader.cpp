@@ -114,7 +114,8 @@ Route read_route(Table& block, const Stream& stream, const Show& show, NodeId re
   read_delay_keys(block, route.delay_samples);
   take_outputs(block, show.nodes[receiver], outputs, route);
   check_kind(block, stream, show.nodes[receiver], route);
-  return {receiver, route};
+  const bool names_delay = block.find("delay") || block.find("delay_samples");
+  return {receiver, route, {}, names_delay && route.delay_samples == show.nodes[receiver].delay_samples};
 }
 
 /// A block's `backup` is one stream for all its routes, or one for each of its streams, in their order.

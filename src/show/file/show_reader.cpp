@@ -204,6 +204,7 @@ Show read_show(Table& top, const LoadOptions& options) {
 
   draft.sent_to = options.sent_to;
   draft.wavs_may_be_missing = options.wavs_may_be_missing;
+  draft.plant_has_wav = options.plant_has_wav;
   draft.folder =
       options.sent_to ? options.sent_from : std::filesystem::absolute(top.file).parent_path().lexically_normal();
   if (options.sent_to && !site_blocks.empty()) {

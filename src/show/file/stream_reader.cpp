@@ -83,6 +83,13 @@ void read_wav(Table& block, const Draft& draft, Stream& stream, media::AudioForm
     stream.wav_name = stream.wav.lexically_relative(draft.folder);
   std::error_code unreadable;
   if (draft.wavs_may_be_missing && block.find("channels") && !is_regular_file(stream.wav, unreadable)) return;
+  if (draft.plant_has_wav && stream.wav == stream.wav_name && !is_regular_file(stream.wav, unreadable)) {
+    if (block.find("channels") && draft.plant_has_wav(stream.wav)) return;
+    // The plant's machines have copies of the files that the crew keeps beside the show.
+    const std::filesystem::path copy = stream.wav.lexically_relative(kDeployedFolder);
+    const std::filesystem::path original = draft.folder / undeployed_name(copy);
+    if (!copy.string().starts_with("..") && is_regular_file(original, unreadable)) stream.wav = original;
+  }
   const int channels = check_wav(*wav, stream.wav);
   if (!draft.wavs_may_be_missing && is_cut_flac(stream.wav))
     wav->reject("{} is a FLAC whose end has been cut off; copy it again", stream.wav.string());

@@ -2,7 +2,6 @@
 import itertools
 import json
 import pathlib
-import re
 import subprocess
 import time
 
@@ -52,7 +51,7 @@ def read_log(racks, after=0):
 
 
 def await_step(racks, after, count):
-    """The log's last entry for a restore, as soon as there are so many later than `after`: it begins, mutes, applies and patches."""
+    """The log's last entry for a restore, as soon as there are so many later than `after`: it begins, applies and patches."""
     deadline, steps = now() + 20, {}
     while len(steps) < count and now() < deadline:
         steps |= {each["order"]: each for each in read_log(racks, after) if "restore" in each["id"] + each["what"]}
@@ -107,7 +106,7 @@ def restore_rounds(racks, sender):
     racks.outcomes.add("superseded")
     save(racks, sender)
     disks = racks.rng.sample(["kept", "empty", "old"] * 2, 6)
-    for n, (step, disk) in enumerate(zip((1, 2, 2, 3, 3, 4), disks)):
+    for n, (step, disk) in enumerate(zip((1, 2, 2, 2, 3, 3), disks)):
         set_today(racks)
         if is_calm := n % 3 == racks.seed % 3:
             racks.unload()
@@ -131,24 +130,18 @@ def restore_sender(racks):
 
 
 def restore_stops(racks):
-    """A rack is off, and then most keepers. The restore names its step, and the mutes that it lists are those that are heard."""
-    def stops_at(step):
-        reply = racks.command("restore", "saved.backup", "--id", "restore", wait=6)
-        racks.expect("N24", f"stopped at its {step} step" in reply.get("error", ""), reply)
-        muted = re.findall(r"(amp-.):(.)(?:-(.))?", reply.get("error", "").partition("left muted:")[2])
-        return {(amp, output) for amp, first, last in muted for output in range(int(first), int(last or first) + 1)}
-
+    """A rack is off, and then most keepers. The restore names its step, and has silenced nothing."""
     racks.outcomes.add("superseded")
     save(racks, "desk")
     set_today(racks)
     began = now()
     racks.stop("amp-3")
-    stops_at("mute")
     racks.stop("gm-1", "gm-2")
     racks.start("amp-3")
-    listed = stops_at("apply")
-    silent = {place for place, owed in OWED.items() if owed[0] == TODAY and racks.sounding(*place) == 0} | {LATER_MUTED}
-    racks.expect("N24", listed == silent, f"it lists {sorted(listed)}, and has silenced {sorted(silent)}")
+    reply = racks.command("restore", "saved.backup", "--id", "restore", wait=6)
+    racks.expect("N24", "stopped at its apply step" in reply.get("error", ""), reply)
+    silent = {place for place, owed in OWED.items() if owed[0] == TODAY and racks.sounding(*place) == 0}
+    racks.expect("N24", not silent, f"it has silenced {sorted(silent)}")
     racks.restart("control")
     racks.start("gm-1", "gm-2")
     racks.does("output mute {}:{}".format(*LATER_MUTED))

@@ -122,8 +122,7 @@ class Judge:
         print(f"  the host stalled {len(stalls)} times for over 50 ms, and longest at {sorted(stalls, key=lambda each: -each[1])[:4]}")
         time.sleep(1)
         self.plant.signal(signal.SIGKILL, [name for name in self.plant.running if name != "guest"])
-        restores = [(each["asked"], each["answered"] + 1) for each in self.record["commands"] if each["words"][0] == "restore"]
-        self.plant.judge_steady_outputs(restores)
+        self.plant.judge_steady_outputs()
         if not self.plant.has_feed:
             self.plant.judge_claims()
         for amp in AMPS:

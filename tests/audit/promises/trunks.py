@@ -152,11 +152,8 @@ class Servers(Racks):
         own = [each for each in self.outages if {self.home[amp], self.home["desk"]} & set(each.machines)]
         return np.any([times < 0] + [(times > each.begin - LATENCY) & (times < each.end + self.recovery) for each in own], axis=0)
 
-    def judge_steady_outputs(self, restores=()):
-        """Output 1 is never patched, so it plays on through all but the loss of its own machine or its sender's.
-
-        One of the `restores` may mute and unmute it only then (NL32).
-        """
+    def judge_steady_outputs(self):
+        """Output 1 is never patched, so it plays on through all but the loss of its own machine or its sender's."""
         grid, places = np.arange(self.began, self.ended, 0.001), {}
         for amp in self.listened:
             places[amp], gaps, jumps = np.full(len(grid), np.nan), [], []
@@ -170,7 +167,6 @@ class Servers(Racks):
                 known = np.flatnonzero(exact < len(heard))
                 fired = heard[exact[known].astype(int)]
                 places[amp][known] = np.where(fired // LOOP == MARKS["main"], fired % LOOP + exact[known] % 1, np.nan)
-            jumps = [at for at in jumps if not (any(begin < at < end for begin, end in restores) and self.may_be_silent(amp, np.array(at)))]
             unheard = np.isnan(places[amp]) & ~self.may_be_silent(amp, grid)
             self.expect("N47, B3", not gaps and not unheard.any(), f"{amp} lacks {len(gaps)} samples and {unheard.sum()} ms, from {grid[unheard][:1]}")
             self.expect("B1, B10", not jumps, f"{amp} skips or repeats at {jumps[:5]}")

@@ -45,7 +45,7 @@ void feed_show(Bytes input) {
   const Result<show::Show> again = show::parse_show(listed, "/nowhere/show.toml");
   CORVANE_ASSERT(again && show::to_toml(*again) == listed);
   const Result<show::Show> exported = show::parse_show(show::to_toml_for_crew(*show), "/nowhere/show.toml");
-  CORVANE_ASSERT(exported && show::to_toml(*exported) == listed);
+  CORVANE_ASSERT(exported && show::to_toml_for_crew(*exported) == show::to_toml_for_crew(*show));
 }
 
 Inputs shows() {

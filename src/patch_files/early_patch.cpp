@@ -1,0 +1,133 @@
+#include "patch_files/early_patch.hpp"
+
+#include "media/description.hpp"
+
+namespace corvane::patch_files {
+namespace {
+
+using control::Edit;
+using control::Span;
+using control::Verb;
+
+bool has_a_group_of(const show::Show& show, const media::Stream& foreign) {
+  return std::ranges::any_of(
+      show.streams, [&](const show::Stream& own) { return !own.removed && media::shares_a_group(foreign, own.media); });
+}
+
+/// Turns the saved patch into one for the running show.
+class Translator {
+ public:
+  Translator(const show::Show& running, const RestoredShow& restored) : running_(running) {
+    for (std::size_t each = 0; each < running.nodes.size(); ++each) {
+      const show::Node& now = running.nodes[each];
+      const show::Node& next = restored.next.nodes[each];
+      if (now.removed || next.removed || now.first_display != next.first_display || now.displays != next.displays)
+        continue;
+      receivers_[next.name] = {now.name, std::vector<bool>(std::min(now.outputs, next.outputs), true)};
+    }
+    for (std::size_t each = 0; each < running.streams.size(); ++each) {
+      const show::Stream& now = running.streams[each];
+      const show::Stream& next = restored.next.streams[each];
+      if (!now.removed && !next.removed && now.media.format.index() == next.media.format.index())
+        streams_[next.name] = &now;
+    }
+    for (const show::Stream& saved : restored.file.streams) {
+      if (saved.is_born_again) streams_.erase(saved.name);
+    }
+  }
+
+  void add(const control::Patch& saved, control::Patch& early) {
+    for (const Edit& edit : saved.edits) leave_out_what_is_lacking(edit);
+    for (const Edit& edit : saved.edits) {
+      if (edit.verb == Verb::remove_backup) continue;
+      for (const Span span : parts_of(edit.receiver, {edit.output, edit.channels.value()})) {
+        Edit& part = early.edits.emplace_back(edit);
+        part.receiver = receivers_.at(edit.receiver).name;
+        part.output = span.first;
+        part.channels = span.count;
+        if (edit.stream.empty()) continue;
+        part.first_channel += span.first - edit.output;
+        if (!edit.foreign) part.stream = streams_.at(edit.stream)->name;
+      }
+    }
+    for (const control::OutputEdit& edit : saved.settings) {
+      // Only the last patch lifts mutes.
+      if (edit.setting == control::Setting::restore_ends) continue;
+      for (const Span span : parts_of(edit.receiver, {edit.output, edit.channels.value()}))
+        early.settings.push_back({receivers_.at(edit.receiver).name, span.first, span.count, edit.setting, edit.value});
+    }
+  }
+
+ private:
+  struct Receiver {
+    std::string name;            ///< in the running show
+    std::vector<bool> is_ready;  ///< for each output: it can play its saved sources before the apply
+  };
+
+  /// Zero if the running show cannot play that source.
+  int channels_of(const Edit& edit) const {
+    if (edit.foreign) return has_a_group_of(running_, *edit.foreign) ? 0 : UINT16_MAX;
+    const auto found = streams_.find(edit.stream);
+    return found == streams_.end() ? 0 : static_cast<int>(control::channels_of(found->second->media));
+  }
+
+  void leave_out_what_is_lacking(const Edit& edit) {
+    const auto receiver = receivers_.find(edit.receiver);
+    if (edit.stream.empty() || receiver == receivers_.end()) return;
+    std::vector<bool>& is_ready = receiver->second.is_ready;
+    const int channels = channels_of(edit);
+    for (int each = 0; each < edit.channels.value() && edit.output + each < std::ssize(is_ready); ++each) {
+      if (edit.first_channel + each >= channels) is_ready[edit.output + each] = false;
+    }
+  }
+
+  /// Those of the outputs that are ready.
+  std::vector<Span> parts_of(const std::string& receiver, Span outputs) const {
+    std::vector<Span> parts;
+    const auto found = receivers_.find(receiver);
+    if (found == receivers_.end()) return parts;
+    const std::vector<bool>& is_ready = found->second.is_ready;
+    for (int output = outputs.first; output < std::min<int>(outputs.end(), std::ssize(is_ready)); ++output) {
+      if (!is_ready[output]) continue;
+      if (parts.empty() || parts.back().end() != output) parts.push_back({static_cast<media::OutputId>(output), 0});
+      ++parts.back().count;
+    }
+    return parts;
+  }
+
+  const show::Show& running_;
+  // Both are by the saved names.
+  std::map<std::string, Receiver> receivers_;
+  std::map<std::string, const show::Stream*> streams_;
+};
+
+}  // namespace
+
+std::optional<EarlyPatch> early_patch(const control::Patch& saved, const Snapshot& live, const show::Show& running,
+                                      const RestoredShow& restored) {
+  std::set<std::string_view> removed;
+  for (std::size_t each = 0; each < running.streams.size(); ++each) {
+    if (!running.streams[each].removed && restored.next.streams[each].removed)
+      removed.insert(running.streams[each].name);
+  }
+  EarlyPatch early{{.together = true, .restores = true}};
+  for (const auto& [receiver, outputs] : live.outputs)
+    early.patch.edits.push_back(
+        {.verb = Verb::remove_backup, .receiver = receiver, .channels = control::kAllOutputs.count});
+  bool would_cut = false;
+  for (const std::vector<Edit>* routes : {&live.routes, &live.outgoing}) {
+    for (const Edit& route : *routes) {
+      would_cut |= !route.foreign && removed.contains(route.stream);
+      if (!route.foreign || !has_a_group_of(restored.next, *route.foreign)) continue;
+      early.is_needed = true;
+      if (route.verb == Verb::add)
+        early.patch.edits.push_back({Verb::remove, route.receiver, route.output, {}, 0, route.channels});
+    }
+  }
+  if (!would_cut && !early.is_needed) return std::nullopt;
+  early.patch.scenes = live.scenes;
+  Translator(running, restored).add(saved, early.patch);
+  return early;
+}
+
+}  // namespace corvane::patch_files

@@ -1,0 +1,21 @@
+// The patch that goes before a restore's apply, if that apply would cut routes which are playing.
+#pragma once
+
+#include "patch_files/restored_show.hpp"
+#include "patch_files/snapshot.hpp"
+
+namespace corvane::patch_files {
+
+struct EarlyPatch {
+  /// Under the running show's names. It restores each output whose saved sources the running show has already.
+  control::Patch patch;
+  /// It removes a foreign route that has the group of a saved stream. Otherwise it only saves a gap.
+  bool is_needed = false;
+};
+
+/// `saved` is the patch that follows the apply. Empty unless `live` plays a stream that the apply removes, or a foreign
+/// one whose group the apply gives to another.
+std::optional<EarlyPatch> early_patch(const control::Patch& saved, const Snapshot& live, const show::Show& running,
+                                      const RestoredShow& restored);
+
+}  // namespace corvane::patch_files
