@@ -415,7 +415,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
   /api/v1/restore:
     post:
-      summary: Go back to a backup, in the steps mute, apply and patch. Send it again while it answers 503
+      summary: Go back to a backup, in the steps apply and patch. Send it again while it answers 503
       x-needs: operator
       parameters: *wait
       requestBody: *sent
@@ -783,6 +783,7 @@ components:
         replace: { type: boolean, description: "Of a sheet: silence the outputs that have no row" }
         switched_off: { type: array, items: *text, description: As for an apply }
         if_changes: { type: string, description: "A preview's `digest`. The request is refused if it would now make other changes" }
+        asked_after: { type: integer, description: "The log's `last` when the crew asked. A restore lifts no later mute. By default, that when it arrives" }
     Preview:
       type: object
       required: [changes, notes, digest]
@@ -895,7 +896,7 @@ components:
         ticket: { type: string, description: For the next try or request }
         error: *text
         code: { enum: [sides-changed, unheard-routes], description: "What it waits for: a new export, or leave to remove an unheard receiver's routes" }
-        step: { enum: [mute, apply, patch], description: "Of a sheet or a restore: the step that it has reached" }
+        step: { enum: [apply, patch], description: "Of a sheet or a restore: the step that it has reached" }
         muted:
           type: array
           description: "Of a restore: the outputs that it leaves muted, though its backup does not"
@@ -1042,6 +1043,7 @@ components:
       required: [entries]
       properties:
         ticket: { type: string, description: For the next request }
+        last: { type: integer, description: The order of the newest entry }
         entries:
           type: array
           items:
