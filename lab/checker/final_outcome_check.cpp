@@ -69,7 +69,7 @@ bool locks_any(const Request& request, NodeId receiver, const Spans& outputs) {
 
 /// A tone is dropped when its time has run out, or if its receiver cannot tell.
 bool may_have_run_out(const CheckContext& context, const Rack& rack, const Request& request) {
-  if (!request.settings.contains(rack.node)) return false;
+  if (!request.settings.contains(rack.node) || request.restores) return false;
   const Duration length = request.settings.at(rack.node).front().tone.length;
   const Span around = between(request.accepted - kMeeting, request.closed + 1ns);
   const auto renumbered = [&](const SampleTrack& it) { return intersects(it.renumbered(), around); };

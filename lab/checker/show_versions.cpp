@@ -82,6 +82,8 @@ bool ShowVersions::concerns(const evidence::Record& record) {
 void ShowVersions::hear(const evidence::Record& record) {
   if (const auto* it = std::get_if<evidence::Carries>(&record.fact))
     return void(always_a_file_.try_emplace(it->stream, true).first->second &= it->file);
+  if (const auto* it = std::get_if<evidence::ShowPinnedDelay>(&record.fact))
+    return void(versions_[it->show].pinned_delays.emplace(it->node, it->output));
   if (!note(record)) report_.evidence.add({record.at, "a version of the show", "names something that there cannot be"});
   if (!holds_alternative<evidence::OtherSource>(record.fact)) other_source_.reset();
 }
@@ -136,10 +138,6 @@ bool ShowVersions::note(const evidence::Record& record) {
                                },
                                [&](const evidence::ShowDelay& it) {
                                  versions_[it.show].delays[it.node] = it.delay_samples;
-                                 return true;
-                               },
-                               [&](const evidence::ShowPinnedDelay& it) {
-                                 versions_[it.show].pinned_delays.emplace(it.node, it.output);
                                  return true;
                                },
                                [&](const evidence::ShowMistake& it) {

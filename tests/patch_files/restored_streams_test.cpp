@@ -233,7 +233,7 @@ TEST_F(LoudBackup, GoesOnToItsPatchBesideADeadRackThoughTheStoreIsLost) {
   steps.switched_off = {"wedge"};
   steps.request.ticket = first_try.ticket;
   const control::Reply reply = plant.until_final([&] {
-    const control::Reply its = go_on(plant.desk(), steps).reply;
+    control::Reply its = go_on(plant.desk(), steps).reply;
     if (its.ticket != 0) steps.request.ticket = its.ticket;
     return its;
   });

@@ -178,8 +178,8 @@ std::vector<ListedOutput> list_settings(const Outputs& outputs, const Outputs& h
     const bool is_pending = listed.size() < heard.size() && settings_of(heard[listed.size()]) != settings;
     const bool is_mute_pending =
         is_pending && settings[Setting::mute] > settings_of(heard[listed.size()])[Setting::mute];
-    listed.push_back(
-        {settings, static_cast<std::int32_t>(output.delay()), is_pending, output.patched_by(), is_mute_pending, has_named_delay(output)});
+    listed.push_back({settings, static_cast<std::int32_t>(output.delay()), is_pending, output.patched_by(),
+                      is_mute_pending, has_named_delay(output)});
   }
   return listed;
 }

@@ -68,6 +68,14 @@ Uses uses_in_file(const Plant& plant, const Plant::Device& device) {
   return uses;
 }
 
+/// The last file's routes. One that keeps its delay in `after`, and only stops naming it, is listed as it is there.
+Uses uses_before(const Plant& plant, const Plant::Device& device, const Uses& after) {
+  Uses before = uses_in_file(plant, device);
+  for (Use& use : before)
+    use.names_delay = use.names_delay && std::ranges::count(after, Use{use.feed, use.source}) == 0;
+  return before;
+}
+
 Uses uses_in(const Table& table, const Outputs& outputs) {
   Uses uses;
   for (const media::Route& route : table.routes(outputs))
@@ -317,11 +325,9 @@ Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& 
   const Uses outgoing = uses_in(table, table.outgoing());
   for (const Use& use : outgoing) finder.fit(use, {});
 
-  Uses after = uses_in_file(next, *device);
-  Uses before =
-      device->file_patching == FilePatching::changes ? uses_in_file(facts.show.plant, mirror.device()) : after;
-  // A route that keeps its delay, and only stops naming it, is no change.
-  for (Use& use : before) use.names_delay &= std::ranges::count(after, Use{use.feed, use.source}) == 0;
+  const Uses after = uses_in_file(next, *device);
+  const Uses before =
+      device->file_patching == FilePatching::changes ? uses_before(facts.show.plant, mirror.device(), after) : after;
   Uses dropped;
   Uses gained;
   for (const auto& [file, other, own] : {std::tie(before, after, dropped), std::tie(after, before, gained)}) {
