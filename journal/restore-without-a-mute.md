@@ -40,6 +40,7 @@ A refused apply has changed nothing.
 
 Its outputs were [silent until the patch](bugs/bug-restore-cuts-a-later-stream-early.md). Removing it in a last step would need a client after the outcome.
 Instead, if such a stream is playing, the saved patch is first sent under the running show's names, for the outputs whose sources exist already. That also takes away a foreign route that has a saved stream's group.
+The same patch goes first if the saved links or latency may be too small for the later routes, and the apply then waits until the racks have given up that room.
 Such a restore sends its scenes twice, and takes one more switch, of about 200 ms.
 
 ## Wrong guesses

@@ -114,10 +114,17 @@ std::string digest_of(const std::vector<show::Difference>& changes) {
 /// That of the mutes is apart, since it no longer counts once a restore has begun.
 std::string digest_of(const FilePlan& plan) { return digest_of(plan.changes) + digest_of(plan.changes_of_mutes); }
 
-void answer_preview(const Call& call, const FilePlan& plan) {
+/// The other `losses` are among the plan's changes already.
+void answer_preview(const Call& call, const FilePlan& plan, const std::vector<control::Loss>& losses = {}) {
+  std::vector<std::string> notes = plan.notes;
+  for (const control::Loss& it : losses) {
+    if (it.armed)
+      notes.push_back(fmt::format("An armed change will no longer put {} on output {} of {}.", it.stream, it.output + 1,
+                                  it.receiver));
+  }
   std::vector<show::Difference> changes = plan.changes;
   std::ranges::copy(plan.changes_of_mutes, std::back_inserter(changes));
-  call.answer({{"changes", view_of(changes)}, {"notes", plan.notes}, {"digest", digest_of(plan)}});
+  call.answer({{"changes", view_of(changes)}, {"notes", notes}, {"digest", digest_of(plan)}});
 }
 
 using Reader = Result<ReadFile> (*)(Object&, const std::string&);
@@ -214,7 +221,7 @@ class FileChange {
                  service_.ask_leader(
                      call, [plan](control::ControllerApi& desk) { return desk.check(*plan->check); },
                      [call, plan](const Result<std::vector<control::Loss>>& losses) {
-                       losses ? answer_preview(call, *plan) : call.refuse(422, losses.error().message);
+                       losses ? answer_preview(call, *plan, *losses) : call.refuse(422, losses.error().message);
                      });
                });
   }

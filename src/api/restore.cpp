@@ -47,7 +47,7 @@ Result<FilePlan> plan_restore(const Backup& backup, const LivePlant& plant, bool
                       std::move(of_mutes)};
         plan.early = std::move(restore.early);
         if (restore.needs_edit || std::ranges::count(of_tables, "route", &show::Difference::kind) > 0)
-          plan.check = std::move(restore.edit);
+          plan.check = after(plan.early, std::move(restore.edit));
         std::ranges::move(of_tables, std::back_inserter(plan.changes));
         std::ranges::move(restore.notes, std::back_inserter(plan.notes));
         for (const std::string& name : backup.unheard)

@@ -176,7 +176,8 @@ Action declare_restore(CLI::App& options) {
   auto arguments = declare_sending(options, "One that `corvane backup` wrote");
   options
       .add_option("--extract-show", arguments->show_file, "Only write its show file, to start a blank controller from")
-      ->type_name("FILE");
+      ->type_name("FILE")
+      ->excludes("--preview");
   return [arguments] { return restore(*arguments); };
 }
 

@@ -150,6 +150,7 @@ struct ApplyShow {
 
   /// Of a restore: a route for each stream that its patch will give each receiver. The links must have room for those.
   std::vector<Edit> then_patched{};
+  bool is_patched_first = false;  ///< only in a check: those will have replaced today's routes before the apply comes
 };
 
 /// A route that an apply would remove.

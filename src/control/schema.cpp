@@ -127,7 +127,7 @@ CORVANE_FIELDS(DeleteScene, name);
 CORVANE_FIELDS(Withdraw, request);
 CORVANE_FIELDS(Label, name, index, text, of);
 CORVANE_FIELDS(ApplyShow, file, base, may_remove, purpose, needs_box, switched_off, mistake, if_removals, kind, side,
-               labels, then_patched);
+               labels, then_patched, is_patched_first);
 CORVANE_CHOICES(Action, patch, save_scene, recall_scene, delete_scene, apply_show, withdraw);
 CORVANE_FIELDS(Request, id, who, action, at, emergency, offset, ticket, is_half_done, may_have_ended, has_new_id);
 CORVANE_FIELDS(Progress, receiver, outcome, reason, version, from, late, outputs);

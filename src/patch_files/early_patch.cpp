@@ -14,6 +14,32 @@ bool has_a_group_of(const show::Show& show, const media::Stream& foreign) {
       show.streams, [&](const show::Stream& own) { return !own.removed && media::shares_a_group(foreign, own.media); });
 }
 
+/// `next` has the positions of `running`.
+bool may_have_less_room(const show::Show& running, const show::Show& next) {
+  const auto has_as_much = [](const show::Link& now, const show::Link& later) {
+    return later.removed || (later.bits_per_second >= now.bits_per_second && later.buffer_bytes >= now.buffer_bytes);
+  };
+  const auto has_its_latency = [](const show::Node& now, const show::Node& later) {
+    return later.own_latency.value == now.own_latency.value && later.skew_window == now.skew_window;
+  };
+  const auto has_its_format = [](const show::Stream& now, const show::Stream& later) {
+    return later.media.format == now.media.format;
+  };
+  const auto all = [](const auto& now, const auto& later, auto holds) {
+    return std::ranges::mismatch(now, later, holds).in1 == now.end();
+  };
+  return next.latency < running.latency || next.skew_window > running.skew_window ||
+         next.links.size() > running.links.size() || !all(running.links, next.links, has_as_much) ||
+         !all(running.nodes, next.nodes, has_its_latency) || !all(running.streams, next.streams, has_its_format);
+}
+
+/// Whether `early` leaves a receiver without a stream that it has in `live`.
+bool takes_a_stream_away(const control::Patch& early, const Snapshot& live) {
+  std::set<std::pair<std::string_view, std::string_view>> kept;
+  for (const Edit& edit : early.edits) kept.emplace(edit.receiver, edit.stream);
+  return std::ranges::any_of(live.routes, [&](const Edit& it) { return !kept.contains({it.receiver, it.stream}); });
+}
+
 /// Turns the saved patch into one for the running show.
 class Translator {
  public:
@@ -103,6 +129,11 @@ class Translator {
 
 }  // namespace
 
+control::ApplyShow after(const std::optional<EarlyPatch>& early, control::ApplyShow edit) {
+  edit.is_patched_first = early && early->frees_room;
+  return edit;
+}
+
 std::optional<EarlyPatch> early_patch(const control::Patch& saved, const Snapshot& live, const show::Show& running,
                                       const RestoredShow& restored) {
   std::set<std::string_view> removed;
@@ -124,9 +155,12 @@ std::optional<EarlyPatch> early_patch(const control::Patch& saved, const Snapsho
         early.patch.edits.push_back({Verb::remove, route.receiver, route.output, {}, 0, route.channels});
     }
   }
-  if (!would_cut && !early.is_needed) return std::nullopt;
-  early.patch.scenes = live.scenes;
+  const bool has_less_room = may_have_less_room(running, restored.next);
+  if (!would_cut && !early.is_needed && !has_less_room) return std::nullopt;
   Translator(running, restored).add(saved, early.patch);
+  early.frees_room = has_less_room && takes_a_stream_away(early.patch, live);
+  if (!would_cut && !early.is_needed && !early.frees_room) return std::nullopt;
+  early.patch.scenes = live.scenes;
   return early;
 }
 

@@ -1,4 +1,4 @@
-// The patch that goes before a restore's apply, if that apply would cut routes which are playing.
+// The patch that goes before a restore's apply, if that apply would cut routes that play, or lack room for them.
 #pragma once
 
 #include "patch_files/restored_show.hpp"
@@ -11,10 +11,15 @@ struct EarlyPatch {
   control::Patch patch;
   /// It removes a foreign route that has the group of a saved stream. Otherwise it only saves a gap.
   bool is_needed = false;
+  /// The apply may leave too little room for the later routes that this removes.
+  bool frees_room = false;
 };
 
-/// `saved` is the patch that follows the apply. Empty unless `live` plays a stream that the apply removes, or a foreign
-/// one whose group the apply gives to another.
+/// `edit`, as it is to be checked before `early` has been made.
+control::ApplyShow after(const std::optional<EarlyPatch>& early, control::ApplyShow edit);
+
+/// `saved` is the patch that follows the apply. Empty unless `live` plays a stream that the apply removes, a foreign
+/// one whose group the apply gives to another, or one for which the saved show may have no room.
 std::optional<EarlyPatch> early_patch(const control::Patch& saved, const Snapshot& live, const show::Show& running,
                                       const RestoredShow& restored);
 

@@ -137,9 +137,7 @@ class Runner {
   Stop switch_early() {
     if (!asked_.early) return {};
     if (!asked_.is_edit_checked && !asked_.request.is_half_done) {
-      control::ApplyShow edit = *asked_.edit;
-      edit.switched_off = asked_.switched_off;
-      if (const auto fits = desk_.check(edit); !fits) return refuse(fits.error().message);
+      if (const auto fits = check(after(asked_.early, *asked_.edit)); !fits) return refuse(fits.error().message);
       asked_.is_edit_checked = true;
     }
     const Reply reply = send_early(asked_.early->patch);
@@ -147,8 +145,15 @@ class Runner {
     if (reply.outcome == Outcome::refused && asked_.early->is_needed) return refuse(reply.reason);
     const std::optional<ShowTime> now = desk_.show_time();
     const bool has_switched = reply.order > 0 && reply.at && now && media::time_of(*reply.at) < *now;
-    const bool is_open = reply.outcome == Outcome::unavailable || (reply.outcome == Outcome::pending && !has_switched);
+    // A link has its room back only once the receiver has said that it plays the stream no more.
+    const auto may_follow = [&] { return has_switched && (!asked_.early->frees_room || check(*asked_.edit)); };
+    const bool is_open = reply.outcome == Outcome::unavailable || (reply.outcome == Outcome::pending && !may_follow());
     return is_open ? Stop(waits(reply.reason, reply.wait)) : Stop();
+  }
+
+  Result<std::vector<control::Loss>> check(control::ApplyShow edit) const {
+    edit.switched_off = asked_.switched_off;
+    return desk_.check(edit);
   }
 
   Stop apply() {

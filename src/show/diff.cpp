@@ -130,6 +130,7 @@ class Comparison {
       } else if (!thing.removed) {
         compare_survivor(kind_of(thing), before[each].name, thing.name, warning(before[each], thing));
         compare_labels(thing.name, before[each].labels, thing.labels);
+        if constexpr (std::is_same_v<Thing, Stream>) compare_feeds(before[each], thing);
       } else if (!before[each].removed) {
         found_.push_back(
             {Change::remove, kind_of(thing), thing.name, in_words(current_, before[each]) + warning(before[each])});
@@ -143,6 +144,14 @@ class Comparison {
       const std::string& text = label_at(after, index);
       if (old != text) found_.push_back(change_of_label(name, index, old, text));
     }
+  }
+
+  /// feed_in_words() leaves out some of what an SDP says.
+  void compare_feeds(const Stream& before, const Stream& after) {
+    if (!before.feed || !after.feed || before.feed->source() == after.feed->source() ||
+        feed_in_words(*before.feed) != feed_in_words(*after.feed))
+      return;
+    found_.push_back({Change::change, "stream", after.name, "sdp, in the network or the format of a leg"});
   }
 
   static std::string warning(const Stream&) { return {}; }

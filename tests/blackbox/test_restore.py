@@ -164,6 +164,7 @@ def test_a_backup_waits_for_most_keepers_though_every_receiver_is_heard(tmp_path
 @pytest.mark.parametrize("folder", ["backup-1", "backup-1-as-written", "before-0.2.0"])
 def test_the_sample_backup_alone_is_enough_for_a_blank_plant(tmp_path, folder):
     sample, show = REPOSITORY / "tests/samples" / folder / "room.backup", tmp_path / "show.toml"
+    assert corvane("restore", sample, "--extract-show", show, "--preview").returncode == 2 and not show.exists()
     assert corvane("restore", sample, "--extract-show", show).returncode == 0
     with running("up", show, "--disks", tmp_path / "disks") as plant:
         ask(plant, "restore", sample)
@@ -378,6 +379,6 @@ def test_the_previews_name_an_armed_change_that_loses_its_stream_and_it_silences
         plant.ask("route", "add", "dj", "array:1", "--id", "dj-cue", "--at", "+3600s", "--wait", 0)
         eventually(lambda: [change["unconfirmed"] for change in api.get("/armed")["changes"]] == [[]])
         assert re.search(r"array +1-2 +dj +an armed change", ask(plant, "show", "diff", show_file(tmp_path)))
-        ask(plant, "restore", backup)
+        assert "armed change will no longer put dj on output 1 of array" in ask(plant, "restore", backup)
         eventually(lambda: api.send("GET", "/requests/dj-cue").json["outcome"] == "superseded")
         assert api.get("/armed")["changes"] == [] and playing(plant) == before

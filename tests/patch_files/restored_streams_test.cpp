@@ -346,6 +346,39 @@ TEST(ARestore, WhosePatchWouldOverloadALinkIsRefusedBeforeItsApplyAndInItsPrevie
   EXPECT_FALSE(plant.model.node(1).playing().empty());
 }
 
+TEST(ARestore, RemovesLaterRoutesBeforeItSlowsTheirLink) {
+  const auto file = [](std::string_view rate) {
+    return parsed(fmt::format(R"(name = "Gig"
+      latency = "20ms"
+      controller = [{{ name = "control" }}]
+      device = [{{ name = "amp", kind = "amplifier", outputs = 4, link = {{ rate = "{}" }} }},
+                {{ name = "desk", kind = "console", grandmaster = true }}]
+      stream = [{{ name = "s{{1..4}}", from = "desk", channels = 1 }}]
+      route = [{{ stream = "s1", to = "amp" }}])",
+                              rate));
+  };
+  RunningPlant plant(file("10M"));
+  const Backup backup = plant.back_up();
+  ASSERT_THAT(plant.apply(file("100M")), IsAcknowledged());
+  ASSERT_THAT(plant.ask(Patch{{{Verb::add, "amp", 1, "s2"}, {Verb::add, "amp", 2, "s3"}, {Verb::add, "amp", 3, "s4"}}}),
+              IsAcknowledged());
+  FileSteps steps = plant.steps_to_restore(backup);
+  ASSERT_FALSE(plant.desk().check(steps.edit.value()));
+  EXPECT_THAT(plant.run(steps), IsAcknowledged());
+  EXPECT_EQ(plant.model.node(0).playing().size(), 1);
+}
+
+TEST(ARestore, MovesAFeedBackToItsNetwork) {
+  const auto on = [](const char* leg) {
+    return with_mics(
+        fmt::format(R"(from = 'player', sdp = "v=0\no=- 9 1 IN IP4 10.0.0.3\ns=x\nt=0 0\nm=audio 5004 RTP/AVP 97\n)"
+                    R"(c=IN IP4 239.9.0.3/32\na=rtpmap:97 L24/48000/2\na=mid:{}-only\n")",
+                    leg));
+  };
+  const Restore restore = sound(restore_of(backup_of(on("red"), {}), sound(revise(on("red"), on("blue"))), {}));
+  EXPECT_TRUE(restore.needs_edit);
+}
+
 /// The restore has stopped after its apply, and another file is applied before it is sent again.
 class OvertakenRestore : public LoudBackup {
  protected:

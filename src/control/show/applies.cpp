@@ -271,8 +271,7 @@ Result<Applies::Proposal> Applies::propose(const ApplyShow& apply, std::uint64_t
                                                              context_.show.document, apply.file, revision);
   if (!next) return tl::unexpected(next.error());
 
-  ApplyPlan plan =
-      plan_apply(known, *next, apply.switched_off, leaving(), apply.kind == Kind::keep, apply.then_patched);
+  ApplyPlan plan = plan_apply(known, *next, apply.switched_off, leaving(), apply.kind == Kind::keep, apply);
   // A merge is planned without the tables of the other side.
   for (proto::ApplyPart& part : *plan.receipt.mutable_parts()) {
     if (apply.kind == Kind::apply) break;

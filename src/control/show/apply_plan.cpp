@@ -377,6 +377,18 @@ Streams plan_routes(const ApplyFacts& facts, const Mirror& mirror, const Plant& 
   return streams;
 }
 
+/// By receiver.
+std::map<Uid, Streams> streams_in_file(const Plant& plant) {
+  std::map<Uid, Streams> streams;
+  for (const Plant::Device& device : plant.devices) {
+    for (const Use& use : uses_in_file(plant, device)) {
+      streams[device.uid].insert(stream_key(use.source->stream));
+      if (use.feed.backup) streams[device.uid].insert(stream_key(plant.stream(use.feed.backup->stream).source.stream));
+    }
+  }
+  return streams;
+}
+
 /// The edits name things as `plant` does.
 void add_streams_of(const std::vector<Edit>& edits, const Plant& plant, std::map<Uid, Streams>& wanted) {
   if (edits.empty()) return;
@@ -444,7 +456,7 @@ bool shrinks(const Plant::Stream& stream, const Plant& next) {
 }
 
 ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next, const std::vector<std::string>& switched_off,
-                     const Leaving& leaving, bool ends_a_fork, const std::vector<Edit>& then_patched) {
+                     const Leaving& leaving, bool ends_a_fork, const ApplyShow& asked) {
   const Plant& current = facts.show.plant;
   next.plant.foreign.insert(current.foreign.begin(), current.foreign.end());
   ApplyPlan plan;
@@ -458,14 +470,7 @@ ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next, const st
 
   Admission afterwards(next.plant);
   Admission meanwhile(next.plant);  // a switch counts the old stream and the new
-  std::map<Uid, Streams> wanted;
-  for (const Plant::Device& device : next.plant.devices) {
-    for (const Use& use : uses_in_file(next.plant, device)) {
-      wanted[device.uid].insert(stream_key(use.source->stream));
-      if (use.feed.backup)
-        wanted[device.uid].insert(stream_key(next.plant.stream(use.feed.backup->stream).source.stream));
-    }
-  }
+  std::map<Uid, Streams> wanted = streams_in_file(next.plant);
   std::vector<Uid> unheard;
   for (const Plant::Device& old : current.devices) {
     const auto found = facts.mirrors.find(old.uid);
@@ -501,14 +506,15 @@ ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next, const st
                !sounds_the_same(facts.show.settings_of(old.node), next.settings_of(later->node))) {
       part.set_proof(proto::ApplyPart::ALTERED);
     }
-    meanwhile.claim(old.uid, taken);
+    if (!asked.is_patched_first) meanwhile.claim(old.uid, taken);
     if (!is_removed && later->birth == old.birth) wanted[old.uid] = std::move(streams);
     if (is_unheard && !is_removed && mirror.table().stamp().epoch() == 0) unheard.push_back(old.uid);
     // A receiver that missed the version could let an old store read the name as the old thing's.
     const bool must_save = next.reuses_a_name && old.outputs > 0 && !covers(switched_off, old.name);
     if (part.proof() != proto::ApplyPart::SAVED || must_save) *plan.receipt.add_parts() = std::move(part);
   }
-  add_streams_of(then_patched, next.plant, wanted);
+  if (asked.is_patched_first) wanted.clear();
+  add_streams_of(asked.then_patched, next.plant, wanted);
   for (const auto& [device, streams] : wanted) afterwards.claim(device, streams);
   plan.room = afterwards.check().and_then([&] { return meanwhile.admit(wanted); });
   for (const Uid device : unheard) wanted.erase(device);

@@ -30,10 +30,10 @@ struct ApplyPlan {
 /// The removed receivers that may still be playing these streams, and so keep their room on the links.
 using Leaving = std::map<Uid, Streams>;
 
-/// It changes nothing.
+/// It changes nothing. `asked` gives the routes of a restore.
 ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next,
                      const std::vector<std::string>& switched_off = {}, const Leaving& leaving = {},
-                     bool ends_a_fork = false, const std::vector<Edit>& then_patched = {});
+                     bool ends_a_fork = false, const ApplyShow& asked = {});
 
 /// What `next` takes from the routes that the receivers on another side of a fork say they play.
 std::vector<Loss> losses_on_fork(const ApplyFacts& facts, const ShowId& fork, const CompiledShow& theirs,
