@@ -351,16 +351,16 @@ TEST(ARestore, RemovesLaterRoutesBeforeItSlowsTheirLink) {
     return parsed(fmt::format(R"(name = "Gig"
       latency = "20ms"
       controller = [{{ name = "control" }}]
-      device = [{{ name = "amp", kind = "amplifier", outputs = 4, link = {{ rate = "{}" }} }},
+      device = [{{ name = "amp", kind = "amplifier", outputs = 8, link = {{ rate = "{}" }} }},
                 {{ name = "desk", kind = "console", grandmaster = true }}]
-      stream = [{{ name = "s{{1..4}}", from = "desk", channels = 1 }}]
+      stream = [{{ name = "s{{1..4}}", from = "desk", channels = 2 }}]
       route = [{{ stream = "s1", to = "amp" }}])",
                               rate));
   };
   RunningPlant plant(file("10M"));
   const Backup backup = plant.back_up();
   ASSERT_THAT(plant.apply(file("100M")), IsAcknowledged());
-  ASSERT_THAT(plant.ask(Patch{{{Verb::add, "amp", 1, "s2"}, {Verb::add, "amp", 2, "s3"}, {Verb::add, "amp", 3, "s4"}}}),
+  ASSERT_THAT(plant.ask(Patch{{{Verb::add, "amp", 2, "s2"}, {Verb::add, "amp", 4, "s3"}, {Verb::add, "amp", 6, "s4"}}}),
               IsAcknowledged());
   FileSteps steps = plant.steps_to_restore(backup);
   ASSERT_FALSE(plant.desk().check(steps.edit.value()));
