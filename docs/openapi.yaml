@@ -89,6 +89,10 @@ paths:
           in: query
           description: With a ticket. The request's id may have had its outcome already, so it is 503 while a receiver or most keepers are unheard
           schema: { type: boolean }
+        - name: age_ms
+          in: query
+          description: Of a mute or an unmute. How long ago the crew gave it, so that a retry overtakes nothing later
+          schema: { type: integer, minimum: 0, maximum: 3600000000 }
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Patch" } } } }
       responses: &outcomes
         "200": { description: Acknowledged, content: &reply { application/json: { schema: { $ref: "#/components/schemas/Reply" } } } }

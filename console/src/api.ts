@@ -16,6 +16,11 @@ export const token = {
 let controller = location.origin;
 const unanswered = new Set<AbortController>();
 
+let peers: string[] = [];
+export const setPeers = (all: string[]) => void (peers = all);
+/** The show's controllers but for the one that this page talks to. */
+export const otherControllers = () => peers.filter((peer) => peer !== controller);
+
 /** A frozen controller would keep its questions for seconds, so they are given up, and their askers ask again. */
 export function turnTo(peer: string) {
   if (peer === controller) return;

@@ -1,12 +1,13 @@
 // Keeps the page with whichever of a show's controllers leads. It is not reloaded, so a change under way carries on.
 import { useEffect } from "preact/hooks";
-import { ask, pause, turnTo } from "./api";
+import { ask, pause, setPeers, turnTo } from "./api";
 import { Health } from "./types";
 
 const everyMs = 300;
 
 export function useLeader(peers: string[], isLost: boolean) {
   useEffect(() => {
+    setPeers(peers);
     let wanted = isLost;
     const court = async (peer: string) => {
       for (; wanted; await pause(everyMs)) {

@@ -9,6 +9,6 @@
 **Fix.** Before it first says that the store is away, it reads the show once from a member's own copy, by etcd's serializable reads. It follows that as a standby does. The reader has a gateway of its own, so one member's word settles neither the cluster nor the folder.
 
 **Cost.** Such a controller tells of the store's trouble later, by 0.4 s or more for each member that hangs. A member that was cut off long ago gives an old show.
-If no member answers, it still has only its file. To mend that, each controller would need a copy of the show on a disk of its own.
+If no member answers, it follows its own copy of the last show that it led or followed, `NAME.show` beside its show log. That may be older than a file which was exported since.
 
-**Test.** `test_a_standbys_mute_reaches_a_spare_without_etcds_quorum`. `test_a_controller_that_starts_with_no_member_of_etcd_mutes_a_spare` is expected to fail.
+**Test.** `test_a_standbys_mute_reaches_a_spare_without_etcds_quorum`, and `test_a_controller_that_starts_with_no_member_of_etcd_mutes_a_spare`.

@@ -6,9 +6,9 @@
 
 **Cause.** Such a mute is only in the rack's memory. It was never acknowledged, and [ends with a restart](bug-unsaved-mute-lapses-or-sticks.md) too.
 
-**Fix.** None. In one attempt the leader sent each new life the mutes that the last had reported. The spare was then muted, unless the controller restarted in between: the leader's copy is on no disk either.
-That was left out. It rested on one message, and made the mute outlast a restart of the receiver, which the manual says ends it. A whole fix has the leader save a request that nobody is making.
+**Fix.** A leader saves a held mute that nobody has asked for in 1.5 s, by a request of its own. See [dated-mutes](../dated-mutes.md).
+An earlier attempt only had the leader send each new life what the last had reported, and lost that with the leader.
 
-**Cost.** None.
+**Cost.** The log has a line by `controller`. A spare still lacks the mute if its rack dies before any leader has saved it.
 
-**Test.** `spare-lacks-an-unsaved-mute`, an expected failure.
+**Test.** `ARackThatStarts.AsASpareHasTheUnsavedMuteThatWasListedForItsNode`.

@@ -107,20 +107,14 @@ void for_each_edit(const CheckContext& context, NodeId cables, std::int64_t outp
   }
 }
 
-/// A mute that no table has taken lasts until an unmute or a restart. `given_up` is when its leader last spoke of it.
+/// A mute that no table has taken lasts until an unmute. `given_up` is when its leader last spoke of it.
 TrueTime end_of_lost_mute(const CheckContext& context, NodeId cables, std::int64_t output, TrueTime given_up) {
   TrueTime unmuted = TrueTime::never();
   for_each_edit(context, cables, output, Setting::mute, [&](const Request& request, const Adjusted& edit) {
     if (edit.value == 0)
       unmuted = std::min(unmuted, when_stepped(context, cables, request, control::TableCause::took, given_up));
   });
-  if (unmuted != TrueTime::never()) unmuted = first_clear(out_of_touch(context, cables), unmuted, kLostMute);
-  // Its leader may have lived on for a while, and sent it to the next life too.
-  const TrueTime last_sent = first_clear(out_of_touch(context, cables), given_up, kCatchingUp + kLostMute);
-  for (const Span life : context.history.node(cables).lives) {
-    if (start_of(life) > last_sent) return std::min(unmuted, start_of(life));
-  }
-  return unmuted;
+  return unmuted == TrueTime::never() ? unmuted : first_clear(out_of_touch(context, cables), unmuted, kLostMute);
 }
 
 /// Whether the output surely had the very source that a restore gives it, or surely had none and gets none.

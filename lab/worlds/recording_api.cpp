@@ -90,18 +90,19 @@ bool RecordingApi::lead() {
   return desk_.lead();
 }
 
-std::size_t RecordingApi::mute_without_leader(const control::Request& request,
-                                              std::optional<control::ShowVersion> up_to) {
-  const std::size_t receivers = desk_.mute_without_leader(request, up_to);
-  if (receivers == 0) return 0;
-  follow_show();
-  for (const control::OutputEdit& edit : std::get<control::Patch>(request.action).settings) record(edit);
-  return receivers;
+void RecordingApi::run_long_work_with(control::LongWorkRunner runner) {
+  if (!runner) return desk_.run_long_work_with({});
+  desk_.run_long_work_with([this, runner = std::move(runner)](const std::function<void()>& work) {
+    is_at_long_work_ = true;
+    runner(work);
+    is_at_long_work_ = false;
+  });
 }
 
 std::size_t RecordingApi::mute_ahead(const control::Request& request, std::optional<control::ShowVersion> up_to) {
   const std::size_t receivers = desk_.mute_ahead(request, up_to);
   if (receivers == 0) return 0;
+  if (!is_at_long_work_) follow_show();
   for (const control::OutputEdit& edit : std::get<control::Patch>(request.action).settings) record(edit);
   return receivers;
 }

@@ -53,8 +53,9 @@ class RecordingApi final : public control::ControllerApi {
   std::vector<control::Notice> colleagues() const override { return desk_.colleagues(); }
   void glance(NodeId device) override { desk_.glance(device); }
   bool lead() override;
-  std::size_t mute_without_leader(const control::Request& request, std::optional<control::ShowVersion> up_to) override;
-  void run_long_work_with(control::LongWorkRunner runner) override { desk_.run_long_work_with(std::move(runner)); }
+  void run_long_work_with(control::LongWorkRunner runner) override;
+  bool has_muted_ahead(const control::Request& request) const override { return desk_.has_muted_ahead(request); }
+  std::optional<control::Request> take_held_mutes() override { return desk_.take_held_mutes(); }
   void run_long_work(const std::function<void()>& work) const override { desk_.run_long_work(work); }
   bool is_sending_scene() const override { return desk_.is_sending_scene(); }
   Duration lead_of_version(Duration least) const override { return desk_.lead_of_version(least); }
@@ -98,6 +99,7 @@ class RecordingApi final : public control::ControllerApi {
   mutable evidence::VersionId leads_ = 0;
   mutable control::Ticket ticket_ = 0;
   bool stands_by_ = false;
+  bool is_at_long_work_ = false;                       ///< the desk may then be asked nothing
   mutable TrueTime next_confirmation_;                 ///< none is written before this, unless the version changes
   std::set<std::pair<NodeId, std::uint64_t>> orders_;  ///< that have been written
 

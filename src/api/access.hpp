@@ -23,7 +23,6 @@ struct Caller {
   Role role = Role::stranger;
   std::string name;                  ///< the token's. Empty without tokens
   std::vector<std::string> zones{};  ///< of a guest: names or patterns
-  bool is_late = false;              ///< what it asks may have been done and undone since, so only a leader may act
 };
 
 /// For a refusal: "ben has a viewer's token".

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <map>
 
+#include "api/dated_request.hpp"
 #include "api/request_reader.hpp"
 #include "api/service.hpp"
 #include "api/sides.hpp"
@@ -83,28 +84,27 @@ Urgency urgency_of(const control::Request& request) {
 
 class Changes {
  public:
-  explicit Changes(ServiceThread& service) : service_(service) {}
+  Changes(ServiceThread& service, const std::optional<pid_t>& launcher) : service_(service), launcher_(launcher) {}
 
   void submit(const Call& call, control::Request request) {
-    const auto sent = std::make_shared<const control::Request>(std::move(request));
-    if (call.caller.role >= Role::operator_ || is_quick_to_check(*sent)) return submit_checked(call, sent);
+    const auto dated = std::make_shared<const DatedRequest>(call, std::move(request), is_in_lockstep());
+    if (call.caller.role >= Role::operator_ || is_quick_to_check(dated->request())) return submit_checked(call, dated);
     service_.in_background(
-        call, [caller = call.caller, sent](const show::Show& show) { return check_zones(caller, *sent, show); },
-        [this, checked = call, sent, version = service_.version](const Result<>& allowed) {
+        call,
+        [caller = call.caller, dated](const show::Show& show) { return check_zones(caller, dated->request(), show); },
+        [this, checked = call, dated, version = service_.version](const Result<>& allowed) {
           Call with_check = checked;
           with_check.zones_checked = {version, allowed};
-          submit_checked(with_check, sent);
+          submit_checked(with_check, dated);
         });
   }
 
-  void submit_checked(const Call& call, const std::shared_ptr<const control::Request>& sent) {
-    const Urgency urgency = urgency_of(*sent);
-    if (is_of_mutes(*sent) && !call.caller.is_late && !service_.knows_a_leader() &&
-        service_.controller_queue.has_room_for(urgency))
-      mute_without_leader(call, sent);
-    if (call.caller.role < Role::operator_) return submit_for_guest(call, sent);
+  void submit_checked(const Call& call, const std::shared_ptr<const DatedRequest>& dated) {
+    const Urgency urgency = urgency_of(dated->request());
+    if (is_of_mutes(dated->request()) && !dated->is_stale()) send_ahead(call, dated, urgency);
+    if (call.caller.role < Role::operator_) return submit_for_guest(call, dated);
     submit_with(
-        call, [sent](control::ControllerApi& desk) { return desk.submit(*sent); }, urgency, {}, ahead_of(call, sent));
+        call, [dated](control::ControllerApi& desk) { return dated->submit_to(desk); }, urgency);
   }
 
   template <class Edit>
@@ -114,7 +114,7 @@ class Changes {
   }
 
   void submit_with(const Call& call, const std::function<Reply(control::ControllerApi&)>& submission,
-                   Urgency urgency = Urgency::usual, Duration waited = {}, ControllerQueue::MuteAhead ahead = {}) {
+                   Urgency urgency = Urgency::usual, Duration waited = {}) {
     const auto use = [=, this, wait = wait_of(call)](const Reply& reply) {
       const Duration patience = reply.order == 0 ? std::max(wait, kLeastWaitForRefusal) : wait;
       const bool needs_retry = reply.refusal == control::Refusal::id_reused;
@@ -123,7 +123,7 @@ class Changes {
       service_.server->after(kBetweenRetries,
                              [=, this] { submit_with(call, submission, urgency, waited + kBetweenRetries); });
     };
-    service_.ask_leader(call, submission, use, urgency, std::move(ahead));
+    service_.ask_leader(call, submission, use, urgency);
   }
 
   /// `unknown` is the status for a request that the leader does not have.
@@ -155,6 +155,8 @@ class Changes {
  private:
   using Key = std::pair<std::string, std::uint64_t>;
 
+  bool is_in_lockstep() const { return launcher_ && !service_.model->is_wall_clock_rehearsal; }
+
   /// Whether the caller may send these mutes unsaved. For a guest that holds only up to the version that is `checked`.
   bool may_send_unsaved(const Call& call, const control::Request& request,
                         std::optional<control::ShowVersion>& checked) const {
@@ -170,20 +172,16 @@ class Changes {
     return {service_.version, check_zones(call.caller, request, *service_.model)};
   }
 
-  ControllerQueue::MuteAhead ahead_of(const Call& call, const std::shared_ptr<const control::Request>& request) const {
+  /// Does nothing at a leader that is free to take the request.
+  void send_ahead(const Call& call, const std::shared_ptr<const DatedRequest>& dated, Urgency urgency) {
     std::optional<control::ShowVersion> checked;
-    if (urgency_of(*request) != Urgency::mute || call.caller.is_late || !may_send_unsaved(call, *request, checked))
-      return {};
-    return [request, checked](control::ControllerApi& desk) { desk.mute_ahead(*request, checked); };
-  }
-
-  /// Does nothing at a leader. Only the first answer to a call is sent, and this one keeps the client trying.
-  void mute_without_leader(const Call& call, const std::shared_ptr<const control::Request>& request) {
-    std::optional<control::ShowVersion> checked;
-    if (!may_send_unsaved(call, *request, checked)) return;
-    const Urgency urgency = urgency_of(*request);
-    const auto use = [call, urgency](std::size_t receivers) {
-      if (receivers == 0) return;
+    if (!may_send_unsaved(call, dated->request(), checked) || !service_.controller_queue.has_room_for(urgency)) return;
+    const auto send = [dated, checked](control::ControllerApi& desk) {
+      return desk.mute_ahead(dated->as_of_now(), checked);
+    };
+    const auto use = [this, call, urgency](std::size_t receivers) {
+      // Only the first answer to a call is sent, and the next sends the client to the leader, if one is known.
+      if (receivers == 0 || service_.knows_a_leader()) return;
       const std::string effect =
           urgency == Urgency::mute
               ? fmt::format("it is being sent to {} receiver{}, but is not saved", receivers, receivers == 1 ? "" : "s")
@@ -191,24 +189,29 @@ class Changes {
       // It has no outcome, since a leader that this controller cannot see may give the same client one.
       call.answer({{"error", "no controller is known to lead: " + effect}, {"code", "sent-without-leader"}}, 503);
     };
-    service_.controller_queue.ask(
-        [request, checked](control::ControllerApi& desk) { return desk.mute_without_leader(*request, checked); }, use,
-        urgency);
+    service_.controller_queue.ask(send, use, urgency,
+                                  urgency == Urgency::mute ? ControllerQueue::MuteAhead(send) : nullptr);
   }
 
   /// The zones are checked here, so the controller must not have gone on to another version of the show.
-  void submit_for_guest(const Call& call, const std::shared_ptr<const control::Request>& request) {
+  void submit_for_guest(const Call& call, const std::shared_ptr<const DatedRequest>& dated) {
     wait_of(call, 0);  // It may throw only while the router is calling.
-    const auto check_and_submit = [this, call, request] {
-      const auto [version, allowed] = zones_of(call, *request);
-      if (!allowed && version == service_.version) return call.refuse(403, allowed.error().message);
-      const auto submission = [request, checked = version](control::ControllerApi& desk) {
-        if (desk.show()->version == checked && !desk.may_have_old_show()) return desk.submit(*request);
-        return Reply{.id = request->id, .outcome = Outcome::unavailable, .reason = "the show is changing; try again"};
-      };
-      submit_with(call, submission, Urgency::usual, {}, ahead_of(call, request));
+    const auto check_and_submit = [this, call, dated](bool has_acted) {
+      const auto [version, allowed] = zones_of(call, dated->request());
+      if (!allowed && !has_acted && version == service_.version) return call.refuse(403, allowed.error().message);
+      const std::string forbidden = allowed ? "" : allowed.error().message;
+      submit_with(call, [dated, forbidden, checked = version](control::ControllerApi& desk) {
+        if (desk.show()->version != checked || desk.may_have_old_show())
+          return Reply{dated->request().id, Outcome::unavailable, {}, "the show is changing; try again"};
+        control::Request request = dated->as_of_now();
+        request.forbidden = forbidden;
+        return desk.submit(request);
+      });
     };
-    service_.as_leader(call, check_and_submit, ahead_of(call, request));
+    const auto has_acted = [dated](control::ControllerApi& desk) {
+      return is_of_mutes(dated->request()) && desk.has_muted_ahead(dated->request());
+    };
+    service_.ask_leader(call, has_acted, check_and_submit);
   }
 
   void answer(const Call& call, Reply reply, const Json& rest = Json::object()) const {
@@ -254,6 +257,7 @@ class Changes {
   }
 
   ServiceThread& service_;
+  const std::optional<pid_t>& launcher_;  ///< see Service
   std::map<Key, Call> held_;
   std::uint64_t calls_ = 0;
   std::size_t awaiting_store_ = 0;
@@ -267,10 +271,10 @@ Duration wait_of(const Call& call, std::uint64_t usual_ms) {
 }
 
 void serve_changes(Service& service) {
-  const auto changes = std::make_shared<Changes>(service);
+  const auto changes = std::make_shared<Changes>(service, service.launcher);
   service.submit = [changes](const Call& call, const auto& submission) { changes->submit_with(call, submission); };
   service.send_reply = std::bind_front(&Changes::answer_now, changes);
-  const auto quick = std::make_shared<Changes>(service.front);
+  const auto quick = std::make_shared<Changes>(service.front, service.launcher);
   service.front.controller_queue.subscribe([quick](const control::Event& event) { quick->hear(event); });
   const auto add = [&](const char* method, const char* path, auto* read, Role needs = Role::operator_) {
     const auto serve = [&front = service.front, quick, read](const Call& call, std::string_view body) {

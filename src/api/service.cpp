@@ -112,6 +112,7 @@ void Service::attend(control::ControllerApi& desk) {
   // First, so that this thread has an event before the front's client can ask about it.
   controller_queue.listen_to(desk);
   const auto must_wait = [&] { return !notice_().may_lead && desk.leadership().leading; };
+  if (const std::optional<control::Request> held = desk.take_held_mutes(); held && !must_wait()) desk.submit(*held);
   const bool has_muted = front.controller_queue.attend(desk, must_wait);
   controller_queue.attend(desk, must_wait, has_muted);
 }

@@ -21,8 +21,7 @@ class ServiceThread {
 
   /// As ControllerQueue::ask(), but a controller that does not lead sends the caller to the one that does.
   template <class Question, class Use>
-  void ask_leader(const Call& call, Question question, Use use, Urgency urgency = Urgency::usual,
-                  ControllerQueue::MuteAhead ahead = {}) {
+  void ask_leader(const Call& call, Question question, Use use, Urgency urgency = Urgency::usual) {
     if (!controller_queue.has_room_for(urgency)) return call.refuse(503, "too many requests are waiting; try again");
     using Answer = tl::expected<std::invoke_result_t<Question, control::ControllerApi&>, control::Leadership>;
     controller_queue.ask(
@@ -33,15 +32,14 @@ class ServiceThread {
         [this, call, use = std::move(use)](Answer answer) {
           answer ? use(std::move(*answer)) : send_to_leader(call, answer.error());
         },
-        urgency, std::move(ahead));
+        urgency);
   }
 
   /// Calls `work` if this controller leads, and so has the stored show. Else sends the caller to the one that does.
   template <class Work>
-  void as_leader(const Call& call, Work work, ControllerQueue::MuteAhead ahead = {}) {
+  void as_leader(const Call& call, Work work) {
     ask_leader(
-        call, [](control::ControllerApi&) { return true; }, [work = std::move(work)](bool) { work(); }, Urgency::usual,
-        std::move(ahead));
+        call, [](control::ControllerApi&) { return true; }, [work = std::move(work)](bool) { work(); });
   }
 
   /// As ask_leader(), but answers 503 while the leader's show may be an old one, unless `old_will_do`.

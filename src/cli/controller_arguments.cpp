@@ -302,6 +302,7 @@ Result<std::unique_ptr<assembly::ControllerServices>> ControllerArguments::open(
       return stored && (stored->uid == uid || stored->name == name);
     };
     settings.followed_key = control::ShowLeader::kRegisterKey;
+    settings.followed_copy = state_file(settings.controller).string() + ".show";
     kept = store::open_etcd(std::move(settings));
   } else {
     store::suffer(store, fate);

@@ -7,6 +7,7 @@
 
 #include "api/request_reader.hpp"
 #include "cli/controller_arguments.hpp"
+#include "cli/first_tries.hpp"
 #include "cli/table.hpp"
 #include "control/table/table.hpp"
 #include "os/control_socket.hpp"
@@ -208,6 +209,11 @@ Result<http::Response> ControllerClient::read(std::size_t controller, const http
   return controllers_[controller].send(request, std::max<Duration>(patience, deadline - Clock::now()), is_alive);
 }
 
+http::Request ControllerClient::with_age(http::Request request) const {
+  if (given_ && request.method == "POST") request.target += fmt::format("&age_ms={}", (Clock::now() - *given_) / 1ms);
+  return request;
+}
+
 /// The first answer that is final; or when the time is up, the one that says most.
 Result<http::Response> ControllerClient::persist(http::Request request, const Amend& amend) {
   if (const Result<> found = find_controllers(); !found) return tl::unexpected(found.error());
@@ -215,15 +221,22 @@ Result<http::Response> ControllerClient::persist(http::Request request, const Am
   const Clock::time_point deadline = Clock::now() + from_seconds(wait_s_);
   Result<http::Response> best = fail("no controller leads");
   Duration patience = kFirstPatience + std::ssize(request.body) * kPatiencePerByte;
+  std::optional<FirstTries> first_tries;
+  if (std::exchange(goes_to_all_, false) && controllers_.size() > 1) {
+    std::vector<http::Client> all;
+    all.reserve(controllers_.size());
+    for (const http::Client& each : controllers_) all.push_back(client_for(each.address()));
+    last_to_answer_ = first_tries.emplace(std::move(all), with_age(request), patience).best().value_or(0);
+  }
   bool was_redirected = false;
   for (std::size_t tries = 0, next = last_to_answer_, in_turn = next;
        tries <= controllers_.size() || Clock::now() < deadline; ++tries) {
     const Clock::time_point sent = Clock::now();
-    Result<http::Response> response =
-        request.method == "GET" ? read(next, request, patience, deadline) : controllers_[next].send(request, patience);
+    Result<http::Response> response = request.method == "GET" ? read(next, request, patience, deadline)
+                                                              : controllers_[next].send(with_age(request), patience);
     const Result<bool> is_amended = response && amend ? amend(*response, request.body) : false;
     if (!is_amended) return tl::unexpected(is_amended.error());
-    if (*is_amended && response->status == 503) response = controllers_[next].send(request, patience);
+    if (*is_amended && response->status == 503) response = controllers_[next].send(with_age(request), patience);
     const int status = response ? response->status : 0;
     if (status == 200 || status == 202) last_to_answer_ = next;
     if (response && status != 202 && status != 307 && status != 503) return response;
@@ -377,6 +390,13 @@ Result<Exit> ControllerClient::change(const std::string& method, const std::stri
   std::fflush(stdout);  // The exit code is the change's, whether or not this could be written.
   if (reply["outcome"] == "unprotected") return Exit::unprotected;
   return reply["outcome"] == "acknowledged" ? Exit::ok : Exit::failed;
+}
+
+Result<Exit> ControllerClient::set_mute(const std::string& path, Json body, bool mutes) {
+  // Under --id it may be the retry of an earlier command, whose age nobody knows.
+  if (id_.empty()) given_ = Clock::now();
+  goes_to_all_ = mutes;
+  return change("POST", path, std::move(body));
 }
 
 Result<Exit> ControllerClient::follow_up(const std::string& method, const std::string& path, Json body) {

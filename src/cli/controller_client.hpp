@@ -67,6 +67,9 @@ class ControllerClient {
   Result<Exit> change(const std::string& method, const std::string& path, Json body,
                       const std::function<void(const Json&)>& explain = {}, const Renew& renew = {});
 
+  /// As change(). Every try states its age, and a mute goes to all the controllers at once, since any can pass it on.
+  Result<Exit> set_mute(const std::string& path, Json body, bool mutes);
+
   /// A second change that completes the command's own. It has an id of its own, and prints only what goes wrong.
   Result<Exit> follow_up(const std::string& method, const std::string& path, Json body);
 
@@ -103,6 +106,7 @@ class ControllerClient {
                               std::chrono::steady_clock::time_point deadline);
   /// Given an answer, it may edit the request's body for the next try. True if it did.
   using Amend = std::function<Result<bool>(const http::Response& answer, std::string& body)>;
+  http::Request with_age(http::Request request) const;
   Result<http::Response> persist(http::Request request, const Amend& amend = {});
 
   Remote remote_;
@@ -116,7 +120,9 @@ class ControllerClient {
   std::vector<std::string> switched_off_;
   bool emergency_ = false;
   bool is_following_up_ = false;
-  bool is_unavailable_ = false;  ///< the last read found no controller that could answer
+  bool goes_to_all_ = false;
+  std::optional<std::chrono::steady_clock::time_point> given_;  ///< of a mute or an unmute
+  bool is_unavailable_ = false;                                 ///< the last read found no controller that could answer
   std::vector<http::Client> controllers_;
   std::size_t last_to_answer_ = 0;                  ///< of `controllers_`; it is asked first
   std::optional<Result<api::TimeZone>> time_zone_;  ///< once it has been asked for

@@ -33,7 +33,8 @@ struct Arguments {
 
   Result<Exit> set(Json settings) {
     return placed(std::move(settings)).and_then([&](const Json& edit) {
-      return client.change("POST", kPath, {{"edits", Json::array({edit})}});
+      const Json body{{"edits", Json::array({edit})}};
+      return edit.contains("muted") ? client.set_mute(kPath, body, edit["muted"]) : client.change("POST", kPath, body);
     });
   }
 };

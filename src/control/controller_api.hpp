@@ -244,9 +244,13 @@ class ControllerApi {
   /// no other leader at work. Give the controller a turn afterwards.
   virtual bool lead() = 0;
 
-  /// While it does not lead, sends a request's mutes unsaved. Returns to how many receivers, which is zero for other
-  /// requests. A receiver whose show is later than `up_to` is left out, as it may be in another zone.
-  virtual std::size_t mute_without_leader(const Request& request, std::optional<ShowVersion> up_to = {}) = 0;
+  /// Sends a request's mutes unsaved, if this controller does not lead or is at long work. Submit it afterwards.
+  /// Returns to how many receivers. One whose show is later than `up_to` is left out, as it may be in another zone.
+  virtual std::size_t mute_ahead(const Request& request, std::optional<ShowVersion> up_to = {}) = 0;
+  /// Whether that mute is known to have acted ahead of its request, which can then no longer be refused.
+  virtual bool has_muted_ahead(const Request& request) const = 0;
+  /// A request to submit at once, for mutes that receivers hold and that nobody is asking for. Ask before each turn.
+  virtual std::optional<Request> take_held_mutes() = 0;
 
   /// A leader then hands `runner` whatever takes time in proportion to the plant. That may do it on another thread, and
   /// meanwhile call mute_ahead() on this one, but nothing else.
@@ -258,8 +262,6 @@ class ControllerApi {
   virtual bool is_sending_scene() const = 0;
   /// See Plant::lead_of_version().
   virtual Duration lead_of_version(Duration least) const = 0;
-  /// Sends a request that only mutes, unsaved. It must be submitted afterwards. See mute_without_leader() for the rest.
-  virtual std::size_t mute_ahead(const Request& request, std::optional<ShowVersion> up_to = {}) = 0;
 
   /// How a request stands now, with what it waits for. Empty if the log does not have it.
   virtual std::optional<Reply> reply(std::string_view id) const = 0;

@@ -61,6 +61,15 @@ struct ShowSwitch {
   media::SampleTime from;
 };
 
+/// A mute that is in force at a device, though its leader has not named it.
+struct HeldMute {
+  std::uint64_t request = 0;
+  std::uint64_t digest = 0;
+  std::vector<Span> outputs{};
+
+  bool operator==(const HeldMute&) const = default;
+};
+
 /// From a device: on every change, in answer to a Poll, and once a second.
 struct Status {
   Challenge echo;
@@ -87,6 +96,8 @@ struct Status {
   std::vector<media::OutputId> held_mutes{};
   /// False from the builds that patch a file's changed routes whole, and refuse an Op with a `file_patching`.
   bool patches_by_output = false;
+  /// Some of the requests behind `held_mutes`, less the outputs on which those are lapsing.
+  std::vector<HeldMute> held_requests{};
 
   /// It may need several datagrams. If nothing has changed it is sent again as it was, so that its pieces add up.
   bool is_large() const { return playing.size() > 16; }

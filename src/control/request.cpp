@@ -77,7 +77,9 @@ RequestKey key_of(std::string_view request_id) { return digest_of(encode(std::st
 std::uint64_t digest_of_request(Request request) {
   request.who.clear();
   request.ticket.reset();
-  request.is_half_done = request.may_have_ended = request.has_new_id = false;
+  request.is_half_done = request.may_have_ended = request.has_new_id = request.age_is_exact = false;
+  request.age = {};
+  request.forbidden.clear();
   if (request.offset) request.at.reset();
   const auto forget_what_may_differ = [](Edit& edit) {
     if (edit.announced) edit.foreign.reset();

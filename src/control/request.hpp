@@ -197,6 +197,13 @@ struct Request {
   /// The server has made up its id, so no copy of it can be on its way.
   bool has_new_id = false;
 
+  /// Of mutes and unmutes: the crew gave it at least so long ago. Unless that is exact, it may be a much later retry.
+  Duration age{};
+  bool age_is_exact = false;
+
+  /// Why its author may no longer make it. For a mute that has acted already, which then ends as `superseded`.
+  std::string forbidden{};
+
   bool is_known_to_be_open() const { return has_new_id || (ticket && !may_have_ended); }
 };
 

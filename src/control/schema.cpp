@@ -105,9 +105,10 @@ CORVANE_FIELDS(Poll, challenge, device, incidents_taken, is_crowded, catch_up, g
 CORVANE_FIELDS(Playing, feed, arriving, proved_on_both, proved_on_one, wrong_stream, unselected_arriving,
                unselected_lacks_input);
 CORVANE_FIELDS(ShowSwitch, version, serial, from);
+CORVANE_FIELDS(HeldMute, request, digest, outputs);
 CORVANE_FIELDS(Status, echo, device, sequence, session, time, disk_trouble, confirmed, playing, health, first_incident,
                incidents, show, saved_show, show_switch, not_understood, differing_copies, catch_up, open_gaps,
-               held_mutes, patches_by_output);
+               held_mutes, patches_by_output, held_requests);
 CORVANE_FIELDS(StatusReport, life, sequence, clock, calendar_error, ports, readings, keys, last_order, reference,
                software_stamps, saved_settings, echo, inputs, build, card, feeds);
 CORVANE_FIELDS(Order, id, button, port, life, sequence);
@@ -129,7 +130,8 @@ CORVANE_FIELDS(Label, name, index, text, of);
 CORVANE_FIELDS(ApplyShow, file, base, may_remove, purpose, needs_box, switched_off, mistake, if_removals, kind, side,
                labels, then_patched, is_patched_first);
 CORVANE_CHOICES(Action, patch, save_scene, recall_scene, delete_scene, apply_show, withdraw);
-CORVANE_FIELDS(Request, id, who, action, at, emergency, offset, ticket, is_half_done, may_have_ended, has_new_id);
+CORVANE_FIELDS(Request, id, who, action, at, emergency, offset, ticket, is_half_done, may_have_ended, has_new_id, age,
+               age_is_exact, forbidden);
 CORVANE_FIELDS(Progress, receiver, outcome, reason, version, from, late, outputs);
 CORVANE_FIELDS(Loss, receiver, output, channels, stream, scene, armed, why);
 CORVANE_FIELDS(Reply, id, outcome, refusal, reason, order, at, receivers, losses, ticket, wait);

@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "base/result.hpp"
+#include "base/time.hpp"
 
 namespace corvane::http {
 
@@ -31,6 +32,7 @@ struct Request {
   Fields headers;
   std::string body;
   std::optional<Source> source{};  ///< empty for a request that this program made
+  Duration unread{};               ///< for how long it lay in the server's socket
 };
 
 struct Response {

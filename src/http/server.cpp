@@ -1,5 +1,6 @@
 #include "http/server.hpp"
 
+#include <netinet/tcp.h>
 #include <poll.h>
 
 #include <atomic>
@@ -43,6 +44,14 @@ Source source_of(const tcp::socket& socket) {
   const tcp::endpoint client = unmapped(socket.remote_endpoint());
   if (!client.address().is_loopback()) return {client.address().to_string()};
   return {"", os::user_of_socket(client.data(), unmapped(socket.local_endpoint()).data())};
+}
+
+/// Since the last bytes came. The kernel takes those in even while this program is paused.
+Duration age_of_data(tcp::socket& socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};
+  return 1ms * info.tcpi_last_data_recv;
 }
 
 /// What the site has said to one request, for its connection to send.
@@ -167,6 +176,7 @@ class Connection {
     const auto answer = std::make_shared<Answer>(wire_.get_executor());
     awaited_ = answer;
     const Request head{request.method, request.target, request.headers, {}, source_};
+    if (!only_looks(request)) request.unread = age_of_data(wire_.plain.socket());
     site_.handle(std::move(request), answer);
     claim(std::max(claim_, Claim::looking));
     for (const Clock::time_point end = Clock::now() + kLongestAnswer; !answer->response && Clock::now() < end;) {

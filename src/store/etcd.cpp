@@ -155,8 +155,25 @@ class EtcdKeeper final : public Store::Keeper {
       following_.emplace(Following{leader, EtcdLog(etcd_, lease_, folder_, "")});
     const Contents written = following_->log.read_more().value_or(Contents{});
     const auto record = written.find(settings_.followed_key);
-    if (record != written.end() && std::exchange(following_->told, record->second) != record->second)
-      store.tell(platform::DiskFollowed{{*record}});
+    if (record == written.end() || std::exchange(following_->told, record->second) == record->second) return;
+    store.tell(platform::DiskFollowed{{*record}});
+    keep_copy(record->second);
+  }
+
+  /// It is not synced, since the lease must not wait for a disk. The record has a checksum.
+  void keep_copy(const Blob& record) const {
+    if (settings_.followed_copy.empty()) return;
+    const std::string draft = settings_.followed_copy.string() + ".new";
+    std::ofstream file(draft, std::ios::binary);
+    file << std::string(record.begin(), record.end()) << std::flush;
+    std::error_code unwritable;
+    if (file) std::filesystem::rename(draft, settings_.followed_copy, unwritable);
+  }
+
+  Contents read_copy() const {
+    std::ifstream file(settings_.followed_copy, std::ios::binary);
+    const Contents copy{{settings_.followed_key, Blob(std::istreambuf_iterator<char>(file), {})}};
+    return file && settings_.is_of_this_show(copy) ? copy : Contents{};
   }
 
   /// For a controller that starts while there is no quorum. The reader is its own, so that one member's word settles
@@ -165,7 +182,7 @@ class EtcdKeeper final : public Store::Keeper {
     if (settings_.followed_key.empty()) return;
     EtcdKeeper reader(settings_);
     reader.etcd_.do_without_quorum();
-    const Contents contents = reader.peek().value_or(Contents{});
+    const Contents contents = reader.peek().value_or(read_copy());
     if (const auto record = contents.find(settings_.followed_key); record != contents.end())
       store.tell(platform::DiskFollowed{{*record}});
   }
@@ -186,6 +203,8 @@ class EtcdKeeper final : public Store::Keeper {
     if (!contents) return tl::unexpected(contents.error());
     store.set_deaf(false);
     leads_under_ = lease;
+    if (const auto record = contents->find(settings_.followed_key); record != contents->end())
+      keep_copy(record->second);
     store.tell(platform::DiskOpened{std::move(*contents), {}, etcd_.cluster()});
 
     bool making_way = false;
@@ -194,7 +213,11 @@ class EtcdKeeper final : public Store::Keeper {
       if (const std::optional<Transaction> transaction = store.await_commit(kPoll / 2, stop)) {
         platform::DiskEvent outcome = log.commit(*transaction);
         if (std::holds_alternative<platform::DiskFenced>(outcome)) break;
+        const auto record = transaction->find(settings_.followed_key);
+        const bool has_record =
+            record != transaction->end() && record->second && std::holds_alternative<platform::DiskCommitted>(outcome);
         store.tell(std::move(outcome));
+        if (has_record) keep_copy(*record->second);
         if (!log.tidy()) break;
       }
       if (std::string alias = store.alias(); has_aliases_ && alias != claimed && claim_alias(alias, settings_.folder))

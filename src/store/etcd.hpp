@@ -25,7 +25,8 @@ struct EtcdSettings {
   std::filesystem::path earlier_store{};
   std::function<bool(const Contents&)> is_of_this_show{};
 
-  std::string followed_key{};  ///< a standby is told whenever the leader changes this record
+  std::string followed_key{};             ///< a standby is told whenever the leader changes this record
+  std::filesystem::path followed_copy{};  ///< of that record, for a start at which no member answers
 
   static constexpr std::string_view kScheme = "etcd://";
 

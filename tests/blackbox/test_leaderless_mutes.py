@@ -2,15 +2,15 @@
 
 import contextlib
 import itertools
+import socket
 
 import pytest
 from browser import chromium
 from etcd_cluster import NAMES, Cluster
 from live import PATIENCE_S, eventually, rig_module, running, sleep
-from patching import apis_of, show_file
+from patching import apis_of, patchable, show_file
 from product import as_file, key_file
 from test_boxes import plug_in
-from test_successor_clients import StillOpen
 from test_zone_tokens import GUEST, OPERATOR, SHOW, TOKENS
 
 pytestmark = rig_module("leaderless-mutes")
@@ -96,15 +96,12 @@ def test_a_standbys_mute_reaches_a_spare_without_etcds_quorum(tmp_path, restarts
         eventually(lambda: plant.levels() == {(True, 0)})
 
 
-@pytest.mark.xfail(reason="an open bug", strict=True, raises=StillOpen)
 def test_a_controller_that_starts_with_no_member_of_etcd_mutes_a_spare(tmp_path):
     with two_controllers(tmp_path, "--also", tmp_path / "show.toml") as plant:
         plug_in(plant.rig, plant.leader(), "spare-1", "array")
         assert plant.rig.ask("box", "replace", "array", "spare-1", "--wait", PATIENCE_S).returncode == 0
         plant.edit_with_no_quorum(False, {"muted": True}, restarts=True, lost=NAMES)
-        sleep(3)
-        if plant.levels() != {(True, 0)}:
-            raise StillOpen(plant.levels())
+        eventually(lambda: plant.levels() == {(True, 0)})
 
 
 def test_a_guest_mutes_only_her_zone_without_etcds_quorum(tmp_path):
@@ -187,3 +184,33 @@ def test_the_console_mutes_and_takes_that_back_without_etcds_quorum(tmp_path):
         eventually(lambda: plant.levels() == {(False, 0)})
         plant.rig.interrupt()
     assert spells_of_sound(tmp_path / "out" / "listen" / "array.wav") == 2
+
+
+def test_a_standby_passes_a_mute_on_while_the_store_still_names_a_leader(tmp_path):
+    with two_controllers(tmp_path) as plant:
+        leader = plant.leader()
+        standby = next(each for each in plant.apis if each is not leader)
+        eventually(plant.rig.is_playing)
+        eventually(lambda: standby.send("POST", "/outputs", {"edits": [{"receiver": "array", "muted": True}]}).status == 307)
+        eventually(lambda: [entry["who"] for entry in leader.get("/log")["entries"] if "mute array" in entry["what"]] == ["controller"])
+        assert plant.levels() == {(True, 0)}
+
+
+def test_a_mute_goes_to_every_controller_before_any_has_answered(tmp_path):
+    with patchable(tmp_path) as (plant, api), socket.create_server(("127.0.0.1", 0)) as dead:
+        both = f"127.0.0.1:{dead.getsockname()[1]},{api.address.geturl()}"
+        assert plant.ask("output", "mute", "array", "--wait", PATIENCE_S, "--controller", both).returncode == 0
+        dead.settimeout(PATIENCE_S)
+        with dead.accept()[0] as first_try:
+            assert b"age_ms=" in first_try.recv(4096)
+
+
+def test_a_controller_that_wakes_does_not_obey_a_request_that_lay_in_its_socket(tmp_path):
+    with two_controllers(tmp_path) as plant:
+        first = plant.leader()
+        second = next(each for each in plant.apis if each is not first)
+        plant.rig.fault("freeze", f"node={first.get('/controller')['name']}", "for=15s")
+        eventually(lambda: second.get("/controller")["leading"] and second.is_settled())
+        plant.rig.ask("output", "mute", "array", "--id", "unread", "--wait", 0, "--controller", first.address.geturl())
+        sleep(20)
+        assert plant.levels() == {(False, 0)}

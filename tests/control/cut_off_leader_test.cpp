@@ -179,7 +179,7 @@ TEST_F(ALeaderWithARival, IsSucceededOnlyOnCommandAndMutesActMeanwhile) {
   EXPECT_EQ(desk(1).leadership().standby, Standby::another_store_leads);
   model.controller(0).power_off();
   const Request mute{"mute", "crew", Patch{.settings = {{rack(0), 0, {}, Setting::mute, 1}}}};
-  EXPECT_EQ(desk(1).mute_without_leader(mute), 1);
+  EXPECT_EQ(desk(1).mute_ahead(mute), 1);
   model.run_for(100ms);
   EXPECT_EQ(model.node(0).settings[0][Setting::mute], 1);
   model.run_for(20s);

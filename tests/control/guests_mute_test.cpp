@@ -10,7 +10,7 @@ TEST_F(GuestsMute, WithNoLeaderSparesAReceiverWhoseShowIsLaterThanTheOneChecked)
   model.controller().desk->on_fenced();
   for (const ShowVersion checked : {running - 1, running}) {
     const Patch mute{.settings = {{rack(0), 0, {}, Setting::mute, 1}}};
-    EXPECT_EQ(desk().mute_without_leader(request(mute), checked), 1);
+    EXPECT_EQ(desk().mute_ahead(request(mute), checked), 1);
     model.run_for(500ms);
     EXPECT_EQ(model.node(0).settings[0][Setting::mute] != 0, checked == running);
   }

@@ -249,6 +249,21 @@ TEST_F(MutesPastLongWork, AreNotRefusedIfTheApplyThatTheyPassedRemovesOneOfTheir
   EXPECT_EQ(ask(both).outcome, Outcome::superseded);
 }
 
+TEST_F(MutesPastLongWork, EndAsSupersededIfTheirGuestLosesTheZoneMeanwhile) {
+  Request guests = mute(rack(0));
+  EXPECT_FALSE(desk().has_muted_ahead(guests));
+  beside_long_work([&] { desk().mute_ahead(guests, desk().show()->version); });
+  desk().devices();
+  desk().run_long_work_with({});
+  guests.forbidden = "rack-0 is not in your zone";
+  for (int tries = 0; tries < 2; ++tries) {
+    EXPECT_TRUE(desk().has_muted_ahead(guests));
+    EXPECT_EQ(ask(guests, 4s).outcome, Outcome::superseded);
+    EXPECT_TRUE(is_muted(0));
+  }
+  EXPECT_FALSE(desk().devices().at(0).outputs.at(0).is_pending);
+}
+
 TEST_F(MutesPastLongWork, WaitIfOnlyARackOrTheKeepersRememberTheirIds) {
   Request at_a_rack = mute(rack(0), 0);
   ASSERT_EQ(ask(at_a_rack).outcome, Outcome::acknowledged);

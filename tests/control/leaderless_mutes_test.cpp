@@ -1,4 +1,5 @@
 #include "control/desk_fixture.hpp"
+#include "control/stored.hpp"
 
 namespace corvane::control::test {
 namespace {
@@ -12,8 +13,15 @@ class Leaderless : public AtTheDesk {
   bool is_muted() { return model.node(0).settings[0][Setting::mute] != 0; }
   void lose_the_store() { model.controller().desk->on_fenced(); }
 
+  Request aged(const Patch& patch, Duration age) {
+    Request made = request(patch);
+    made.age = age;
+    made.age_is_exact = true;
+    return made;
+  }
+
   void send(const Request& its) {
-    EXPECT_EQ(desk().mute_without_leader(its), 1);
+    EXPECT_EQ(desk().mute_ahead(its), 1);
     model.run_for(500ms);
   }
 
@@ -41,10 +49,8 @@ TEST_F(Leaderless, AnEarlierUnmuteIsSupersededByTheMute) {
 
 TEST_F(Leaderless, AnEarlierUnmuteStillActsOnTheOtherOutputs) {
   const Reply earlier = unmute_and_then(mute(1, 1));
-  EXPECT_THAT(desk().reply(earlier.id)->reason, HasSubstr("mute or unmute it again"));
   EXPECT_EQ(model.node(0).settings[1][Setting::mute], 0);
-  ask(mute(1, 1));
-  EXPECT_EQ(outcome_after(1s, earlier), Outcome::superseded);
+  EXPECT_EQ(outcome_after(0s, earlier), Outcome::superseded);
 }
 
 TEST_F(Leaderless, ARetryOfAnAcknowledgedUnmuteDoesNothing) {
@@ -117,18 +123,64 @@ TEST_F(Leaderless, NorALaterMuteOfOneOutputThatReachesItInTheSameTurn) {
   EXPECT_EQ(outcome_after(5s, muted), Outcome::acknowledged);
 }
 
-// tests/bugs/waiting-mute-acts-again
-TEST_F(Leaderless, DISABLED_AMuteThatWasTakenBackDoesNotActAgainAtTheNextLeader) {
+TEST_F(Leaderless, AMuteThatWasTakenBackDoesNotActAgainAtTheNextLeader) {
   lose_the_store();
-  const Request waiting = request(mute(1));
+  Request waiting = aged(mute(1), 0s);
   send(waiting);
-  CORVANE_ASSERT(is_muted());
-  send(request(mute(0)));
+  ASSERT_TRUE(is_muted());
+  send(aged(mute(0, 1), 0s));
+  model.on_tick = [&] { ASSERT_TRUE(!is_muted() && model.node(0).settings[1][Setting::mute] != 0); };
   model.controller().reboot();
   model.run_for(5s);
-  CORVANE_ASSERT(!is_muted());
-  ask(waiting);
-  EXPECT_FALSE(is_muted());
+  waiting.age = 6s;
+  EXPECT_EQ(ask(waiting).outcome, Outcome::superseded);
+  model.run_for(5s);
+}
+
+TEST_F(Leaderless, AnOlderUnmuteThatComesSecondLiftsNothing) {
+  lose_the_store();
+  const Request older = aged(mute(0), 2s);
+  send(aged(mute(1), 0s));
+  model.on_tick = [&] { ASSERT_TRUE(is_muted()); };
+  send(older);
+  model.controller().reboot();
+  model.run_for(8s);
+  EXPECT_EQ(ask(older).outcome, Outcome::superseded);
+}
+
+TEST_F(Leaderless, AMuteOutlivesItsRacksRestartAndSoDoesItsEnd) {
+  lose_the_store();
+  for (const int value : {1, 0}) {
+    send(request(mute(value)));
+    model.node(0).reboot();
+    model.on_tick = [&] { ASSERT_TRUE(playing(0).empty() || is_muted() == (value == 1)); };
+    model.run_for(3s);
+    EXPECT_FALSE(playing(0).empty());
+    model.on_tick = [] {};
+  }
+}
+
+TEST_F(Leaderless, ARackOpensTheRecordOfAMuteAsItWasFirstWritten) {
+  lose_the_store();
+  Contents disk = model.node(0).disk.contents;
+  const Blob sample{0x09, 0xe8, 0x03, 0, 0, 0, 0, 0, 0, 0x1a, 0x18, 0x09, 7,    0,    0, 0,    0, 0,
+                    0,    0,    0x11, 9, 0, 0, 0, 0, 0, 0,    0,    0x1a, 0x04, 0x08, 1, 0x10, 1};
+  disk["mutes"] = wrap_stored(sample);
+  reboot_with(model.node(0), disk);
+  model.run_for(3s);
+  EXPECT_TRUE(!is_muted() && model.node(0).settings[1][Setting::mute] != 0);
+}
+
+TEST_F(Leaderless, TheNextLeaderSavesAMuteThatNobodyAsksFor) {
+  lose_the_store();
+  send(request(mute(1, 1)));
+  model.controller().reboot();
+  model.run_for(8s);
+  EXPECT_THAT(desk().log(0, 10), testing::ElementsAre(testing::Field(&LogEntry::what, "mute rack-0:1")));
+  EXPECT_FALSE(desk().devices().at(0).outputs.at(0).is_pending);
+  reboot_with(model.node(0), {});
+  model.run_for(3s);
+  EXPECT_TRUE(is_muted());
 }
 
 TEST_F(Leaderless, AMuteOutlastsAnEarlierUnmuteWhoseRetryComesSecondToARackThatWasAway) {
@@ -172,10 +224,10 @@ TEST_F(Leaderless, AMuteOfAllReachesARackThatHasMissedItsRemoval) {
   lose_the_store();
   model.node(0).cut = {};
   const Patch all{.settings = {{"*", 0, {}, Setting::mute, 1}}};
-  const std::size_t for_a_guest = desk().mute_without_leader(request(all), desk().show()->version);
+  const std::size_t for_a_guest = desk().mute_ahead(request(all), desk().show()->version);
   model.run_for(500ms);
   EXPECT_FALSE(is_muted());
-  EXPECT_EQ(desk().mute_without_leader(request(all)), for_a_guest);
+  EXPECT_EQ(desk().mute_ahead(request(all)), for_a_guest);
   model.run_for(500ms);
   EXPECT_TRUE(is_muted());
   model.controller().reboot();
@@ -184,11 +236,12 @@ TEST_F(Leaderless, AMuteOfAllReachesARackThatHasMissedItsRemoval) {
   EXPECT_TRUE(playing(0).empty());
 }
 
-TEST_F(Leaderless, ARetryOfAMuteReachesARackThatHasRestarted) {
+TEST_F(Leaderless, ARetryOfAMuteReachesARackThatHasRestartedWithoutIt) {
   lose_the_store();
+  const Contents before = model.node(0).disk.contents;
   const Request waiting = request(mute(1));
   send(waiting);
-  model.node(0).reboot();
+  reboot_with(model.node(0), before);
   model.run_for(3s);
   ASSERT_FALSE(is_muted());
   send(waiting);
@@ -197,8 +250,9 @@ TEST_F(Leaderless, ARetryOfAMuteReachesARackThatHasRestarted) {
 
 TEST_F(Leaderless, AnUnmuteDoesNotBringBackTheRestOfAMuteThatHasEnded) {
   lose_the_store();
+  const Contents before = model.node(0).disk.contents;
   send(request(mute(1)));
-  model.node(0).reboot();
+  reboot_with(model.node(0), before);
   model.run_for(3s);
   ASSERT_EQ(model.node(0).settings[1][Setting::mute], 0);
   send(request(mute(1, 1)));
@@ -222,10 +276,39 @@ class BesideAControllerWithNoStore : public AtTheDesk {
 };
 
 TEST_F(BesideAControllerWithNoStore, AnUnmuteAtTheLeaderEndsADesksMuteAtOnce) {
-  ASSERT_EQ(model.controller(1 - leader).desk.value().mute_without_leader(request(mute(1))), 1);
+  ASSERT_EQ(model.controller(1 - leader).desk.value().mute_ahead(request(mute(1))), 1);
   ASSERT_EQ(ask(mute(1), 5s).outcome, Outcome::acknowledged);
   ask(mute(0));
   EXPECT_EQ(model.node(0).settings[0][Setting::mute], 0);
+}
+
+TEST_F(BesideAControllerWithNoStore, ItsCopyOfAMuteDoesNotActAfterAnUnmute) {
+  Request copy = request(mute(1));
+  ASSERT_EQ(ask(mute(1)).outcome, Outcome::acknowledged);
+  Request unmute = request(mute(0));
+  unmute.age_is_exact = true;
+  ASSERT_EQ(ask(unmute, 300ms).outcome, Outcome::acknowledged);
+  copy.age = 800ms;
+  ASSERT_EQ(model.controller(1 - leader).desk->mute_ahead(copy), 1);
+  model.on_tick = [&] { ASSERT_EQ(model.node(0).settings[0][Setting::mute], 0); };
+  model.run_for(3s);
+}
+
+TEST_F(BesideAControllerWithNoStore, AMuteThatTheLeaderCannotTakeEitherStandsOrIsRefused) {
+  Patch both = mute(1);
+  both.settings.push_back({rack(1), 0, {}, Setting::mute, 1});
+  model.controller(1 - leader).frozen = true;
+  const Blob file = model.edited_file([](Plant& plant) { plant.devices[1].name = "side"; });
+  ASSERT_EQ(ask(ApplyShow{file}, 2s).outcome, Outcome::acknowledged);
+  model.controller(1 - leader).frozen = false;
+  for (const Duration between : {0ms, 200ms}) {
+    const Request asked = request(both);
+    ASSERT_EQ(model.controller(1 - leader).desk->mute_ahead(asked), 2);
+    model.run_for(between);
+    const Outcome outcome = ask(asked, 4s).outcome;
+    EXPECT_EQ(outcome, between == 0ms ? Outcome::refused : Outcome::superseded);
+    EXPECT_EQ(model.node(0).settings[0][Setting::mute] != 0, outcome == Outcome::superseded);
+  }
 }
 
 }  // namespace

@@ -199,6 +199,7 @@ void Model::Node::take_turn() {
   }
   if (desk) {
     serve_disk(*desk);
+    if (const std::optional<Request> held = desk->take_held_mutes()) desk->submit(*held);
     desk->run();
     return;
   }

@@ -40,6 +40,41 @@ TEST_F(Settings, AMuteThatAFullStoreCannotSaveTakesEffectAndCanBeTakenBack) {
   EXPECT_EQ(outcome_after(5s, unmute), Outcome::acknowledged);
 }
 
+TEST_F(Settings, APendingMuteReachesABoxThatIsPutBackAfterTheControllersRestart) {
+  const auto place = [&](ShowVersion placed, const Contents& disk) {
+    ask(ApplyShow{model.edited_file([&](Plant& it) { it.devices[0].placed = placed; })}, 5s);
+    model.node(0).power_on();
+    reboot_with(model.node(0), disk);
+    model.run_for(5s);
+  };
+  const Contents repaired = model.node(0).disk.contents;
+  model.node(0).power_off();
+  place(2, {});
+  model.node(0).power_off();
+  const Reply pending = ask(set(rack(0), Setting::mute, 1));
+  model.controller().reboot();
+  model.run_for(5s);
+  place(3, repaired);
+  EXPECT_TRUE(is_muted(0));
+  EXPECT_EQ(outcome_after(0s, pending), Outcome::acknowledged);
+}
+
+TEST(ARackThatReturns, GetsEveryMuteThatAFullStoreHasNotSaved) {
+  constexpr int kOutputs = 100;
+  Model model(small_plant(3, kOutputs));
+  model.run_for(2s);
+  model.node(0).power_off();
+  model.store().full = true;
+  for (media::OutputId output = 0; output < kOutputs; ++output) {
+    const Patch mute{.settings = {{rack(0), output, 1, Setting::mute, 1}}};
+    ASSERT_EQ(model.controller().desk->submit({std::to_string(output), "crew", mute}).outcome, Outcome::pending);
+  }
+  model.node(0).power_on();
+  model.run_for(3s);
+  for (media::OutputId output = 0; output < kOutputs; ++output)
+    EXPECT_EQ(model.node(0).settings[output][Setting::mute], 1) << output;
+}
+
 TEST_F(Settings, ARackWithAnEmptyOrOldDiskGetsItsMutesAndRoutesFromAStoreThatIsFull) {
   const Contents old = model.node(0).disk.contents;
   ask(swap(0, 0, 1));

@@ -187,8 +187,7 @@ TEST_F(ARackThatStarts, InTheMiddleOfASwapWaitsAMomentForTheNewStreamOnceItHasSh
   }
 }
 
-// tests/bugs/spare-lacks-an-unsaved-mute
-TEST_F(ARackThatStarts, DISABLED_AsASpareHasTheUnsavedMuteThatWasListedForItsNode) {
+TEST_F(ARackThatStarts, AsASpareHasTheUnsavedMuteThatWasListedForItsNode) {
   model.store().full = true;
   ask(Patch{.settings = {{rack(0), 0, {}, Setting::mute, 1}}}, 1s);
   model.controller().power_off();

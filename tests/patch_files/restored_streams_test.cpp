@@ -286,8 +286,7 @@ TEST_F(LoudBackup, KeepsALaterMuteThatNoLeaderHasSavedAndLiftsAnEarlierOne) {
     plant.model.run_for(3s);
     const control::Request request{fmt::format("mute-{}", output), "crew",
                                    Patch{.settings = {{rack, output, 1, Setting::mute, 1}}}};
-    plant.desk().leadership().leading ? void(plant.desk().submit(request))
-                                      : void(plant.desk().mute_without_leader(request));
+    plant.desk().leadership().leading ? void(plant.desk().submit(request)) : void(plant.desk().mute_ahead(request));
     plant.model.run_for(1s);
     plant.model.controller().power_off();
     plant.model.store().full = false;

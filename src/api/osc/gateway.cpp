@@ -28,8 +28,6 @@ constexpr Duration kBetweenReports = 1s;
 constexpr Duration kBetweenComplaints = 10s;
 /// Between two reports. A peer may answer each refusal with another packet that cannot be read.
 constexpr int kMostUnreadable = 10;
-/// A packet that lay unread for longer may have been obeyed by another controller, and undone since.
-constexpr Duration kLongestUnread = 1s;
 constexpr std::size_t kShortestPasscode = 16;
 
 constexpr char kScene[] = "/corvane/scene";
@@ -221,7 +219,7 @@ class UdpGateway final : public Gateway {
 
   void obey(const Origin& origin, const Message& message) {
     if (!is_meant_as_command(message.address)) return;
-    const auto request = request_for(message);
+    auto request = request_for(message);
     if (!request) return refuse(origin, message.address, request.error());
     if (message.address == kStatus) {
       for (const Udp::endpoint& to : origin.listeners) report(reported_, to);
@@ -233,8 +231,8 @@ class UdpGateway final : public Gateway {
       if (response.status == 307 || (response.status == 503 && !answer.contains("outcome"))) return;
       reply(origin, address, answer.value("outcome", "refused"), answer.value("error", answer.value("reason", "")));
     };
-    const Caller caller{Role::operator_, origin.name, {}, age_of_packet(socket_) > kLongestUnread};
-    service_.router.handle_for(caller, **request, std::make_shared<Answer>(tell));
+    (*request)->unread = age_of_packet(socket_);
+    service_.router.handle_for({Role::operator_, origin.name}, **request, std::make_shared<Answer>(tell));
   }
 
   /// Empty in a standby. This and keep_looking() are for the service's second thread.

@@ -87,15 +87,27 @@ Reply Controller::submit(const Request& request) {
   });
 }
 
-std::size_t Controller::mute_without_leader(const Request& request, std::optional<ShowVersion> up_to) {
+std::size_t Controller::mute_ahead(const Request& request, std::optional<ShowVersion> up_to) {
+  if (term()) return bypass_.send(request, up_to);
   // The nodes answer only the namesake that leads, so nothing from here could reach them.
-  if (term() ||
-      (leadership().standby == Leadership::Standby::another_store_leads && beacons_.leaves_nodes_to_namesake()))
-    return 0;
+  if (leadership().standby == Leadership::Standby::another_store_leads && beacons_.leaves_nodes_to_namesake()) return 0;
   return leaderless_mutes_.submit(request, up_to, now_());
 }
 
 bool Controller::is_sending_scene() const { return term() && term()->receivers().timer().is_sending(); }
+
+bool Controller::has_muted_ahead(const Request& request) const {
+  if (!term()) return false;
+  const RequestKey key = key_of(request.id);
+  const std::uint64_t digest = digest_of_request(request);
+  const std::optional<Reply> logged = term()->outcomes().reply(key, digest, now_());
+  if (logged && logged->outcome != Outcome::unavailable) return logged->outcome != Outcome::refused;
+  return bypass_.has_sent(key, digest) || term()->held_mutes().has_acted(key, digest);
+}
+
+std::optional<Request> Controller::take_held_mutes() {
+  return term() ? term()->held_mutes().take_request() : std::nullopt;
+}
 
 std::optional<Reply> Controller::reply(std::string_view id) const {
   return term() ? term()->reply(id, now_()) : std::nullopt;

@@ -51,14 +51,13 @@ class Controller final : public ControllerApi {
 
   Reply submit(const Request& request) override;
   bool lead() override { return role_.lead(); }
-  std::size_t mute_without_leader(const Request& request, std::optional<ShowVersion> up_to = {}) override;
+  std::size_t mute_ahead(const Request& request, std::optional<ShowVersion> up_to = {}) override;
+  bool has_muted_ahead(const Request& request) const override;
+  std::optional<Request> take_held_mutes() override;
   void run_long_work_with(LongWorkRunner runner) override { bypass_.set_runner(std::move(runner)); }
   void run_long_work(const std::function<void()>& work) const override;
   bool is_sending_scene() const override;
   Duration lead_of_version(Duration least) const override { return show_.plant().lead_of_version(least); }
-  std::size_t mute_ahead(const Request& request, std::optional<ShowVersion> up_to = {}) override {
-    return bypass_.send(request, up_to);
-  }
   std::optional<Reply> reply(std::string_view id) const override;
   bool has_stored(std::string_view id) const override;
   Ticket ticket() const override;

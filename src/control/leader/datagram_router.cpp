@@ -84,10 +84,10 @@ bool DatagramRouter::hear_member(Leg leg, Delivery& delivery, LocalTime arrived)
     beacons_.answer(*order);
     return true;
   }
-  if (term) return hear_receiver(*term, leg, delivery, arrived);
+  // A standby that has just taken over still delivers the mutes that it was given before.
   if (const auto* status = message_in<Status>(delivery))
     leaderless_mutes_.hear(delivery.from, *status, *show_.stored(), now_());
-  return true;
+  return !term || hear_receiver(*term, leg, delivery, arrived);
 }
 
 /// A new leader must learn the show from the boxes, which would else report only within a second.

@@ -71,7 +71,6 @@ void LeaderRole::remember(proto::StoreRecord::Lead lead) {
 Result<> LeaderRole::begin_term() {
   ControllerShow& show = parts_.show;
   if (Result<> opened = show.open(store_); !opened) return opened;
-  parts_.leaderless_mutes.clear();
   const ShowLeader::Context context{
       show.compiled(),  show.compiler(),   show.file(),   show.own_uid(), show.has_foreign_switches(),
       parts_.transport, parts_.key_server, parts_.outlet, parts_.troubles};

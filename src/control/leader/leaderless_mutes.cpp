@@ -5,6 +5,7 @@
 #include "base/pattern.hpp"
 #include "control/leader/intake.hpp"
 #include "control/table/edit.hpp"
+#include "control/table/mute_dates.hpp"
 #include "control/table/settings.hpp"
 
 namespace corvane::control {
@@ -26,8 +27,9 @@ std::vector<Span> spans_of(const OutputEdit& edit, const Plant::Device& device) 
   return spans_set_by(edit, device.removed ? kAllOutputs.count : device.outputs, device.displays);
 }
 
-}  // namespace
+using MuteParts = std::map<const Plant::Device*, std::vector<const OutputEdit*>>;
 
+/// The request's edits, by receiver. Empty unless it only mutes and unmutes, and all its edits fit.
 MuteParts parts_of_mutes(const Request& request, const Plant& plant, std::optional<ShowVersion> up_to) {
   if (!is_of_mutes(request) || request.at || !is_name(request.id)) return {};
   const std::vector<OutputEdit>& edits = std::get<Patch>(request.action).settings;
@@ -49,11 +51,30 @@ MuteParts parts_of_mutes(const Request& request, const Plant& plant, std::option
   return parts;
 }
 
+/// The last of an entry's outputs stands for all that follow, which the receiver may have gained unknown to us.
+google::protobuf::RepeatedPtrField<proto::OutputRange> open_ranges_of(const std::vector<bool>& outputs) {
+  auto ranges = ranges_of(outputs);
+  if (outputs.back()) ranges.rbegin()->set_count(kAllOutputs.count - ranges.rbegin()->first());
+  return ranges;
+}
+
+void take_away(std::vector<bool>& outputs, const std::vector<bool>& gone) {
+  outputs.resize(std::max(outputs.size(), gone.size()), outputs.back());
+  for (std::size_t index = 0; index < outputs.size(); ++index) {
+    if (gone[std::min(index, gone.size() - 1)]) outputs[index] = false;
+  }
+}
+
+}  // namespace
+
 std::size_t LeaderlessMutes::submit(const Request& request, std::optional<ShowVersion> up_to, LocalTime now) {
   const MuteParts parts = parts_of_mutes(request, plant_, up_to);
   if (parts.empty()) return 0;
-  is_crowded_ = plant_.has_crowded_trunk();
-  const Entry entry{.request = key_of(request.id), .digest = digest_of_request(request), .up_to = up_to};
+  is_crowded_.reset();
+  const Entry entry{.request = key_of(request.id),
+                    .digest = digest_of_request(request),
+                    .given = {now - request.age, request.age_is_exact},
+                    .up_to = up_to};
   for (const auto& [device, own] : parts) add(*device, entry, own, now);
   return std::ranges::count_if(parts, [](const auto& it) { return !it.first->removed; });
 }
@@ -73,46 +94,45 @@ void LeaderlessMutes::add(const Plant::Device& device, Entry entry, const std::v
     return;
   }
   if (entries.size() == kMostEntries) entries.pop_front();
-  Entry& added = entries.emplace_back(std::move(entry));
-  added.outputs.resize(kAllOutputs.count);
-  std::vector<bool>& unmuted = added.unmuted;
-  unmuted.resize(kAllOutputs.count);
+  std::size_t known_outputs = device.outputs;
+  for (const OutputEdit* edit : edits)
+    known_outputs = std::max<std::size_t>(known_outputs, edit->output + edit->channels.value_or(0));
+  entry.outputs = entry.unmuted = std::vector<bool>(std::min<std::size_t>(known_outputs + 1, kAllOutputs.count));
   for (const OutputEdit* edit : edits) {
-    added.names.insert(edit->receiver);
-    // The receiver may have gained outputs that this controller does not know of.
+    entry.names.insert(edit->receiver);
     const bool is_whole = edit->output == 0 && !edit->channels;
     for (const Span span : is_whole ? std::vector{kAllOutputs} : spans_of(*edit, device)) {
-      std::fill_n(added.outputs.begin() + span.first, span.count, edit->value != 0);
-      std::fill_n(unmuted.begin() + span.first, span.count, edit->value == 0);
+      for (std::size_t index = span.first; index < std::min<std::size_t>(span.end(), entry.outputs.size()); ++index) {
+        entry.outputs[index] = edit->value != 0;
+        entry.unmuted[index] = edit->value == 0;
+      }
     }
   }
   for (Entry& each : entries) {
-    bool is_cut = false;
-    for (std::size_t index = 0; index < unmuted.size(); ++index) {
-      if (!unmuted[index] || !each.outputs[index]) continue;
-      each.outputs[index] = false;
-      is_cut = true;
+    if (entry.given.at + kDoubtOfDates < each.given.at) {
+      if (each.given.is_exact) take_away(entry.outputs, each.unmuted);
+    } else {
+      take_away(each.outputs, entry.unmuted);
     }
-    if (!is_cut) continue;
-    each.copies = 0;
-    // An older receiver lifts a mute only if that comes again. But it may have ended long ago, so none may be left of
-    // it.
-    if (std::ranges::count(each.outputs, true) + std::ranges::count(each.unmuted, true) == 0)
-      each.until = delivery.until;
   }
+  entries.push_back(std::move(entry));
 }
 
 void LeaderlessMutes::hear(Uid receiver, const Status& status, const StoredShow& show, LocalTime now) {
-  const auto found = deliveries_.find(receiver);
-  if (found == deliveries_.end() || status.echo.life != asked_.life) return;
-  Delivery& delivery = found->second;
-  if (delivery.answers == kCopies || now >= delivery.until) return;
-  ++delivery.answers;
+  if (status.echo.life != asked_.life) return;
   // A receiver checks the names because this controller's may be old. If it has missed a version, its own may be.
-  const bool is_behind = status.show.uid == show.uid && status.show.version > 0 && status.show.version < show.version;
+  send(receiver, status, status.show.uid == show.uid && status.show.version > 0 && status.show.version < show.version,
+       now);
+}
+
+bool LeaderlessMutes::send(Uid receiver, const Status& status, bool is_behind, LocalTime now) {
+  const auto found = deliveries_.find(receiver);
+  if (found == deliveries_.end() || found->second.answers == kCopies || now >= found->second.until) return false;
+  ++found->second.answers;
   proto::EarlyMutes early;
   early.set_device(status.device);
   early.set_status(status.sequence);
+  if (status.time) early.set_sent(status.time->ns);
   for (Entry& entry : entries_.at(receiver)) {
     if (std::exchange(entry.sent_to, status.device) != status.device) entry.copies = 0;
     if (now >= entry.until || entry.copies == kCopies) continue;
@@ -121,11 +141,13 @@ void LeaderlessMutes::hear(Uid receiver, const Status& status, const StoredShow&
     proto::EarlyMutes::Mute& mute = *early.add_mutes();
     mute.set_request(entry.request);
     mute.set_digest(entry.digest);
-    *mute.mutable_outputs() = ranges_of(entry.outputs);
-    *mute.mutable_leaderless_unmuted() = ranges_of(entry.unmuted);
+    *mute.mutable_outputs() = open_ranges_of(entry.outputs);
+    *mute.mutable_leaderless_unmuted() = open_ranges_of(entry.unmuted);
     for (const std::string& name : entry.names) mute.add_leaderless_names(is_behind ? "*" : name);
+    entry.given.add_to(early, entry.request, now);
   }
   if (!early.mutes().empty()) sender_.send(receiver, early);
+  return !early.mutes().empty();
 }
 
 LocalTime LeaderlessMutes::run(LocalTime now) {
@@ -139,18 +161,14 @@ LocalTime LeaderlessMutes::run(LocalTime now) {
         break;
       }
       ++asked_.count;
-      sender_.send(receiver, Poll{.challenge = asked_, .is_crowded = is_crowded_});
+      if (!is_crowded_) is_crowded_ = plant_.has_crowded_trunk();
+      sender_.send(receiver, Poll{.challenge = asked_, .is_crowded = *is_crowded_});
       delivery.poll.note_sent(now);
     }
     next = std::min(next, delivery.poll.due());
   }
   if (polls > 0) next_burst_ = now + kBetweenBursts;
   return next;
-}
-
-void LeaderlessMutes::clear() {
-  entries_.clear();
-  deliveries_.clear();
 }
 
 }  // namespace corvane::control

@@ -9,6 +9,13 @@
 
 namespace corvane::control {
 
+void Given::add_to(proto::EarlyMutes& early, RequestKey request, LocalTime now) const {
+  proto::EarlyMutes::Age& age = *early.add_ages();
+  age.set_request(request);
+  age.set_ms(static_cast<std::uint32_t>(std::clamp<Duration>(now - at, 0ns, 1000h) / 1ms));
+  age.set_is_exact(is_exact);
+}
+
 Result<std::size_t> Mailbox::load(const Contents& store, std::size_t outputs, LocalTime now) {
   bool is_understood = true;
   for_each_numbered(store, prefix_, [&](std::uint64_t number, Bytes value) {

@@ -13,6 +13,15 @@
 
 namespace corvane::control {
 
+/// When the crew gave a request. See Request::age.
+struct Given {
+  LocalTime at;
+  bool is_exact = false;
+
+  /// As a receiver is told it.
+  void add_to(proto::EarlyMutes& early, RequestKey request, LocalTime now) const;
+};
+
 class Mailbox {
  public:
   /// Requests that one receiver can have waiting.
@@ -30,6 +39,7 @@ class Mailbox {
     Version first_tried = 0;             ///< as in proto::MailEntry
     std::size_t weight = 0;
     bool is_armed_elsewhere = false;  ///< another receiver has taken its part of the same scene
+    std::optional<Given> given{};     ///< of mutes and unmutes. It is not saved
   };
   using Entries = std::map<std::uint64_t, Entry>;
 

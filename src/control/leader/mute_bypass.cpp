@@ -46,30 +46,17 @@ std::size_t MuteBypass::send(const Request& request, std::optional<ShowVersion> 
   const RequestKey key = key_of(request.id);
   const std::uint64_t digest = digest_of_request(request);
   if (is_known(key, digest)) return 0;
-  std::size_t sent = 0;
-  const MuteParts parts = parts_of_mutes(request, *plant_, up_to);
-  for (const auto& [device, status, table] : heard_) {
-    if (!parts.contains(device) || (up_to && status->show.version > *up_to)) continue;
-    proto::EarlyMutes early;
-    early.set_device(status->device);
-    early.set_status(status->sequence);
-    proto::EarlyMutes::Mute& mute = *early.add_mutes();
-    mute.set_request(key);
-    mute.set_digest(digest);
-    for (const OutputEdit* edit : parts.at(device)) {
-      if (std::ranges::count(mute.leaderless_names(), edit->receiver) == 0) mute.add_leaderless_names(edit->receiver);
-      for (const Span span : spans_set_by(*edit, device->outputs, device->displays)) {
-        proto::OutputRange& range = *mute.add_outputs();
-        range.set_first(span.first);
-        range.set_count(span.count);
-      }
-    }
-    sender_.send(device->uid, early);
-    ++sent;
-  }
+  LeaderlessMutes mutes(*plant_, sender_, 0);
+  mutes.submit(request, up_to, {});
+  const std::size_t sent =
+      std::ranges::count_if(heard_, [&](const Heard& it) { return mutes.send(it.device->uid, *it.status, false, {}); });
   if (sent > 0) sent_.emplace_back(key, digest);
   if (sent_.size() > kMostSent) sent_.pop_front();
   return sent;
+}
+
+bool MuteBypass::has_sent(RequestKey request, std::uint64_t digest) const {
+  return std::ranges::count(sent_, std::pair(request, digest)) > 0;
 }
 
 Reply MuteBypass::submit(const Request& request, const std::function<Reply(bool was_sent)>& to_leader) {

@@ -28,6 +28,9 @@ class MuteBypass {
   /// earlier leader's ticket: it may never run, and a receiver would hold it. Returns to how many receivers it went.
   std::size_t send(const Request& request, std::optional<ShowVersion> up_to);
 
+  /// Until the leader has taken the request.
+  bool has_sent(RequestKey request, std::uint64_t digest) const;
+
   /// Gives a request to the leader. A refusal says that nothing changed, so the leader is told if send() has sent it,
   /// and no other request may take such a mute's id first.
   Reply submit(const Request& request, const std::function<Reply(bool was_sent)>& to_leader);

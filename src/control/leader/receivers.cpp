@@ -126,7 +126,8 @@ LocalTime Receivers::run(bool may_lead, LocalTime now) {
 
 // ---- Mailboxes
 
-void Receivers::enqueue(Uid receiver, proto::Op op, bool admitted, LocalTime now, Version first_tried) {
+void Receivers::enqueue(Uid receiver, proto::Op op, bool admitted, LocalTime now, Version first_tried,
+                        std::optional<Given> given) {
   const std::optional<ShowTime> time = time_.time_despite_slow_reports(now);
   if (time) op.set_accepted(media::sample_at(*time).n);
   if (time && op.has_show() && version_.accepted()) op.set_accepted(std::min(op.accepted(), version_.accepted()->n));
@@ -135,8 +136,12 @@ void Receivers::enqueue(Uid receiver, proto::Op op, bool admitted, LocalTime now
   if (is_of_mutes(op)) dispatcher_.review_mutes(receiver);
   const bool may_join = (op.has_patch() && !is_of_mutes(op)) || op.has_recall();
   Mirror& mirror = mirrors_.at(receiver);
-  mirror.push(
-      {std::move(op), admitted || !may_join, is_timed, false, time ? std::nullopt : std::optional(now), first_tried});
+  mirror.push({.op = std::move(op),
+               .admitted = admitted || !may_join,
+               .awaits_timer = is_timed,
+               .undated = time ? std::nullopt : std::optional(now),
+               .first_tried = first_tried,
+               .given = given});
   requests_.note_mail(mirror);
   if (may_join) links_.claim(mirror);
   touch(receiver);
@@ -210,7 +215,12 @@ void Receivers::hear(Mirror& mirror, const proto::Hello& hello, LocalTime now) {
   if (!version_.may_attach(mirror) || !mirror.has_invited(hello)) return;
   if (!version_.is_run_by(mirror) && hello.head().ByteSizeLong() > 0) return;
   // A fork goes by whether the store is old, which only the other devices can show.
-  const bool is_fork = mirror.table().stamp().epoch() > 0 && may_have_forked(hello.head(), mirror.table().head());
+  // A box that is put back has a table from before its stand-in's, which says nothing against the store.
+  const proto::TableStamp& ours = mirror.table().stamp();
+  const bool is_put_back = hello.head().stamp().placed() < ours.placed() &&
+                           hello.head().stamp().epoch() < ours.epoch() &&
+                           hello.head().version() <= mirror.table().head().version();
+  const bool is_fork = ours.epoch() > 0 && !is_put_back && may_have_forked(hello.head(), mirror.table().head());
   if (is_fork && freshness_.is_store_untested(now)) {
     if (freshness_.count_fork(receiver) == 1) return;
     note_old_store();
@@ -244,9 +254,11 @@ void Receivers::hear(Leg leg, Mirror& mirror, Status&& status, std::uint64_t dig
   const std::optional<Status>& last = mirror.link().status();
   const bool plays_the_same = last && last->show == status.show &&
                               std::ranges::equal(last->playing, status.playing, {}, &Playing::feed, &Playing::feed);
+  const bool holds_mutes = !status.held_requests.empty() || (last && !last->held_requests.empty());
   const StatusLink::News news = mirror.hear(leg, std::move(status), arrived, now);
   if (news == StatusLink::News::doubtful || news == StatusLink::News::old) return;
   if (!mirror.is_live() && mirror.mailbox().has_changes()) dispatcher_.review_mutes(mirror.device().uid);
+  if (holds_mutes) holders_of_mutes_.insert(mirror.device().uid);
   StatusLink& link = mirror.link();
   link.set_digest(digest);
   const Status& latest = *link.status();

@@ -62,7 +62,8 @@ class Receivers {
   std::set<Uid> may_know(RequestKey request, std::uint64_t digest) const { return requests_.find(request, digest); }
 
   /// Puts `op` into the mailbox. Unless it is `admitted`, the links' room is checked when its turn comes.
-  void enqueue(Uid receiver, proto::Op op, bool admitted, LocalTime now, Version first_tried = 0);
+  void enqueue(Uid receiver, proto::Op op, bool admitted, LocalTime now, Version first_tried = 0,
+               std::optional<Given> given = {});
 
   /// Makes an entry leave only a receipt, unless it may have been sent.
   void cancel(Uid receiver, RequestKey request, std::uint64_t digest, const proto::Op::End& ending);
@@ -76,6 +77,9 @@ class Receivers {
   bool has_status(Uid receiver, std::uint64_t digest) const;
   void hear_status_again(Leg leg, Uid receiver, LocalTime arrived);
   void note_missing_pieces(Uid receiver);
+
+  /// Those that have reported a held mute since the last call, or the end of one.
+  std::set<Uid> take_holders_of_mutes() { return std::exchange(holders_of_mutes_, {}); }
 
   /// It sends only from here, and only Polls unless it `may_lead`.
   LocalTime run(bool may_lead, LocalTime now);
@@ -107,6 +111,7 @@ class Receivers {
   mutable std::set<Uid> touched_;  ///< those that may have something to save
   std::set<Uid> saving_;
   LocalTime version_sent_by_;
+  std::set<Uid> holders_of_mutes_;
   LocalTime asked_time_;  ///< when a device last answered, or was last asked to for the time's sake
 
   ShowTimeEstimator time_;

@@ -18,6 +18,11 @@ constexpr char kIdReused[] = "its id has been used for another request; give eac
 
 Reply unavailable(std::string reason) { return {.outcome = Outcome::unavailable, .reason = std::move(reason)}; }
 
+/// For a mute that has acted, and that the show no longer allows.
+Reply overtaken_by(const std::string& reason) {
+  return {.outcome = Outcome::superseded, .reason = "it has acted, but the show has changed since: " + reason};
+}
+
 Reply unless_taken(std::string_view reason, const Mirror& unheard, std::string_view deed = "took an earlier try") {
   return unavailable(
       fmt::format("{}, unless {} {}, and it has not been heard yet", reason, unheard.device().name, deed));
@@ -101,6 +106,7 @@ Reply Requests::submit(const Request& request, bool was_sent, const std::string&
   const bool is_renewal = is_logged && is_apply && logged->outcome == Outcome::pending && logged->order > 0;
   if (is_renewal && !is_stale && obstacle.empty()) show_.applies().submit(request, asked.digest, now);
   if (is_logged) return *logged;
+  if (!request.forbidden.empty()) return record(asked, overtaken_by(request.forbidden));
   if (!obstacle.empty() && !is_of_mutes(request)) return unavailable(obstacle);
   // The register does not say which receivers have a request that succeeded, so that goes the way of any retry.
   const Applies& applies = std::as_const(show_).applies();
@@ -391,9 +397,7 @@ Reply Requests::reject(const Try& asked, const Rejection& rejection, bool is_by_
     const std::string reason = fmt::format("{}; {} {}", rejection.reason, gone->device().name, kRemovedUnheard);
     return record(asked, {.outcome = Outcome::superseded, .reason = reason});
   }
-  if (asked.was_sent && rejection.refusal != Refusal::id_reused)
-    return record(asked,
-                  {.outcome = Outcome::superseded, .reason = "it was sent, but is not saved: " + rejection.reason});
+  if (asked.was_sent && rejection.refusal != Refusal::id_reused) return record(asked, overtaken_by(rejection.reason));
   Reply refused{{}, Outcome::refused, rejection.refusal, rejection.reason};
   // Each of its receivers would refuse it unasked, since the id has another request's receipt there.
   if (is_known_to_all && !parts.empty()) return refused;
@@ -476,7 +480,8 @@ Reply Requests::queue(const Try& asked, const std::vector<Uid>& listed, Parts pa
   for (auto& [uid, op] : parts) {
     op.MergeFrom(common);
     if (op.has_at()) entry.reply.at = {op.at()};
-    receivers_.enqueue(uid, std::move(op), is_vetted && receivers_.at(uid).has_been_live(), asked.now, first_tried);
+    receivers_.enqueue(uid, std::move(op), is_vetted && receivers_.at(uid).has_been_live(), asked.now, first_tried,
+                       Given{asked.now - request.age, request.age_is_exact});
   }
   return outcomes_.add(std::move(entry), request.is_known_to_be_open(), asked.now);
 }

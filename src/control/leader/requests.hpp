@@ -20,7 +20,7 @@ class Requests {
   void follow_show() { intake_.index_names(); }
 
   /// If there is an `obstacle`, only the log can answer, and anything else is unavailable for that reason.
-  /// A mute that `was_sent` has passed long work, and its receivers hold it: see MuteBypass.
+  /// A mute that `was_sent` has gone ahead of its request, and its receivers hold it.
   Reply submit(const Request& request, bool was_sent, const std::string& obstacle, LocalTime now);
 
  private:

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "control/table/settings.hpp"
+
 namespace corvane::control {
 namespace {
 
@@ -18,6 +20,7 @@ Term::Term(const ShowLeader::Context& context, const NodeStatuses& statuses, std
       outcomes_(receivers_, show_, events, Random(random.next())),
       receivers_(context.show.plant, context.key_server, events, outcomes_, random.next() | 1),
       requests_(context.show, receivers_, statuses, show_, outcomes_),
+      held_mutes_(receivers_, outcomes_, context.key_server, Random(random.next())),
       retry_at_(now) {
   receivers_.gate().set_name_check([this](Uid sender) { return show_.vouches_for_names(sender, now_); });
   receivers_.set_apply_check([this](Uid receiver) {
@@ -91,6 +94,8 @@ Reply Term::completed(Reply reply, std::string_view id) const {
 
 Reply Term::submit(const Request& request, bool was_sent, LocalTime now) {
   now_ = now;
+  held_mutes_.note(request, now);
+  was_sent |= is_of_mutes(request) && held_mutes_.has_acted(key_of(request.id), digest_of_request(request));
   return completed(requests_.submit(request, was_sent, failure_.empty() ? "" : kCannotSave + failure_, now),
                    request.id);
 }
@@ -114,6 +119,7 @@ LocalTime Term::run(bool may_lead, bool may_have_rival, LocalTime now) {
   }
   next = std::min(next, outcomes_.run(now));
   next = std::min(next, receivers_.run(may_lead, now));
+  if (may_lead) held_mutes_.run(now);
   return now < retry_at_ ? std::min(next, retry_at_) : next;
 }
 

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "control/leader/held_mutes.hpp"
 #include "control/leader/memos.hpp"
 #include "control/leader/requests.hpp"
 
@@ -25,6 +26,7 @@ class Term final : private ShowHost {
   Receivers& receivers() { return receivers_; }
   const RequestLog& log() const { return outcomes_.log(); }
   const Outcomes& outcomes() const { return outcomes_; }
+  HeldMutes& held_mutes() { return held_mutes_; }
   Memos& memos() { return memos_; }
   Ticket ticket() const { return outcomes_.ticket(); }
   Leadership leadership() const;
@@ -62,6 +64,7 @@ class Term final : private ShowHost {
   Outcomes outcomes_;
   Receivers receivers_;
   Requests requests_;
+  HeldMutes held_mutes_;
   Memos memos_;
 
   std::optional<LocalTime> commit_began_;

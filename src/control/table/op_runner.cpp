@@ -107,9 +107,9 @@ void OpRunner::take(proto::Op op, LocalTime now, std::optional<media::SampleTime
   if (has_run(table_, op)) return;
   const LocalTime accepted =
       sample && op.has_accepted() ? now - (media::time_of(*sample) - media::time_of({op.accepted()})) : now;
-  if (!op.has_end() && driver_.is_overtaken(op, accepted)) {
+  if (const std::string_view why = driver_.unsaved_mutes().supersede(op, accepted); !why.empty()) {
     op.mutable_end()->set_result(proto::Receipt::SUPERSEDED);
-    op.mutable_end()->set_reason("a later mute, which is not saved, overtook it");
+    op.mutable_end()->set_reason(std::string(why));
   } else if (!driver_.shorten_tones(op, sample, tone_wait)) {
     op.mutable_end()->set_result(proto::Receipt::SUPERSEDED);
     op.mutable_end()->set_reason("the tone could not be sounded within its time");

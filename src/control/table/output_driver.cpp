@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/pattern.hpp"
 #include "control/table/edit.hpp"
 #include "control/table/outgoing.hpp"
 #include "control/table/settings.hpp"
@@ -10,34 +9,8 @@
 namespace corvane::control {
 namespace {
 
-/// A leader goes on sending mutes to a device that it no longer hears, and names the last status that it has.
-constexpr std::uint64_t kOldestStatus = 1000;
-
 /// How far the leader's idea of show time may be ahead of a receiver's. A tone from further ahead is of another night.
 constexpr Duration kClockDoubt = 1s;
-
-void mark(std::vector<bool>& outputs, std::size_t first, std::size_t count) {
-  const std::size_t end = std::min<std::size_t>(first + count, kAllOutputs.end());
-  outputs.resize(std::max(outputs.size(), end));
-  for (std::size_t index = first; index < end; ++index) outputs[index] = true;
-}
-
-std::vector<bool> outputs_in(const google::protobuf::RepeatedPtrField<proto::OutputRange>& ranges) {
-  std::vector<bool> outputs;
-  for (const proto::OutputRange& range : ranges) mark(outputs, range.first(), range.count());
-  return outputs;
-}
-
-void take_away(std::vector<bool>& outputs, const std::vector<bool>& gone) {
-  for (std::size_t index = 0; index < std::min(outputs.size(), gone.size()); ++index) {
-    if (gone[index]) outputs[index] = false;
-  }
-}
-
-bool has_receipt(const Table& table, RequestKey request, std::uint64_t digest) {
-  const proto::Receipt* receipt = table.receipt(request, digest);
-  return receipt != nullptr && is_for(*receipt, digest);
-}
 
 constexpr media::OutputLevel kLoudest{.gain = media::kMostGain};
 
@@ -53,124 +26,16 @@ Serial next_switch(const Switcher& switcher) {
 
 }  // namespace
 
-// ---- Early mutes
+// ---- Mutes that are not in the table
 
-void OutputDriver::hear(const proto::EarlyMutes& early, const Status& status, const Table& table) {
-  if (early.device() != status.device || early.status() <= granted_after_ ||
-      status.sequence - early.status() > kOldestStatus)
-    return;
-  const std::string& name = table.show().name();
-  const auto is_fresh = [this](RequestKey request) { return first_heard(request) == LocalTime::never(); };
-  const bool are_later = std::ranges::all_of(early.unmuted_by(), is_fresh);
-  for (const proto::EarlyMutes::Mute& mute : early.mutes()) {
-    const std::vector<bool> outputs = outputs_in(mute.outputs());
-    const auto is_own = [&](const std::string& pattern) { return name.empty() || matches(pattern, name); };
-    if (!std::ranges::all_of(mute.leaderless_names(), is_own)) continue;
-    const auto [place, is_new] = early_mutes_.try_emplace({mute.request(), mute.digest()}, EarlyMute{outputs});
-    EarlyMute& known = place->second;
-    if (!mute.leaderless_names().empty()) {
-      if (!is_new || has_receipt(table, mute.request(), mute.digest())) continue;
-      known.is_held = true;
-      std::vector<bool> displays;
-      mark(displays, table.show().first_display(), table.show().displays());
-      take_away(known.outputs, displays);
-      if (!name.empty()) known.outputs.resize(table.outputs().size());
-      for (auto& [request, other] : early_mutes_) {
-        take_away(other.outputs, outputs_in(mute.leaderless_unmuted()));
-        if (&other == &known) continue;
-        for (const proto::OutputRange& range : mute.outputs()) mark(other.muted_since, range.first(), range.count());
-      }
-      continue;
-    }
-    if (known.is_held && !are_later) continue;
-    // What has run meanwhile came before a mute that is still in the mailbox.
-    known = {.outputs = known.is_held ? outputs : known.outputs, .heard = known.heard};
-    // A later unmute only ever takes outputs away, so the messages may come in any order.
-    known.outputs.resize(std::min(known.outputs.size(), outputs.size()));
-    for (std::size_t index = 0; index < known.outputs.size(); ++index) {
-      if (!outputs[index]) known.outputs[index] = false;
-    }
-  }
-  for (auto& [request, mute] : early_mutes_) {
-    if (mute.is_held && are_later) take_away(mute.outputs, outputs_in(early.unmuted()));
-  }
-  is_stale_ = true;
-}
-
-LocalTime OutputDriver::first_heard(RequestKey request) const {
-  const auto found = early_mutes_.lower_bound({request, 0});
-  const bool is_known = found != early_mutes_.end() && found->first.first == request && found->second.is_held;
-  return is_known ? found->second.heard : LocalTime::never();
-}
-
-void OutputDriver::note_invitation() {
-  for (auto& [request, mute] : early_mutes_) is_stale_ |= !std::exchange(mute.is_held, true);
-}
-
-void OutputDriver::note_grant(const Status& status) {
-  granted_after_ = status.sequence;
-  note_invitation();
-}
-
-LocalTime OutputDriver::drop_early_mutes(const Table& table, LocalTime now) {
-  LocalTime next = LocalTime::never();
-  for (auto each = early_mutes_.begin(); each != early_mutes_.end();) {
-    const auto [request, digest] = each->first;
-    EarlyMute& mute = each->second;
-    mute.heard = std::min(mute.heard, now);
-    if (!mute.unmuted.empty()) mute.lapses = std::min(mute.lapses, now + kEarlyMuteLapses);
-    const bool lapses = now >= mute.lapses;
-    if (lapses) {
-      take_away(mute.outputs, std::exchange(mute.unmuted, {}));
-      mute.lapses = LocalTime::never();
-    }
-    // An unmute is remembered beyond its receipt, as the leader may still be naming it.
-    const bool is_empty = std::ranges::count(mute.outputs, true) == 0;
-    const bool is_over = (has_receipt(table, request, digest) && !(is_empty && mute.is_held)) || (lapses && is_empty);
-    if (!is_over) next = std::min(next, mute.lapses);
-    is_stale_ |= is_over || lapses;
-    each = is_over ? early_mutes_.erase(each) : std::next(each);
-  }
-  return next;
-}
-
-bool OutputDriver::is_before(const EarlyMute& mute, const proto::Op& op, LocalTime accepted) const {
-  return mute.heard <= accepted && mute.heard < first_heard(op.request());
-}
-
-bool OutputDriver::is_overtaken(const proto::Op& op, LocalTime accepted) const {
-  if (!is_of_mutes(op) || op.has_at()) return false;
-  std::vector<bool> unmuted;
-  for (const proto::Edit& edit : op.patch().edits()) {
-    if (edit.value() != 0) return false;
-    mark(unmuted, edit.route().output(), edit.route().count());
-  }
-  // It has acted with no leader, and a later mute may have been saved before it.
-  if (const auto own = early_mutes_.find({op.request(), op.digest()}); own != early_mutes_.end()) {
-    std::vector<bool> rest = unmuted;
-    take_away(rest, own->second.muted_since);
-    if (rest != unmuted) return true;
-  }
-  for (const auto& [request, mute] : early_mutes_) {
-    if (mute.is_held && !is_before(mute, op, accepted)) take_away(unmuted, mute.outputs);
-  }
-  return !unmuted.empty() && std::ranges::count(unmuted, true) == 0;
-}
-
-void OutputDriver::list_held_mutes() {
-  std::vector<media::OutputId> held;
+void OutputDriver::list_unsaved_mutes(const Table& table) {
+  const Outputs saved = table.outputs();
+  MuteLists lists{.requests = unsaved_mutes_.held_requests(saved), .to_keep = unsaved_mutes_.to_keep(saved)};
   for (std::size_t index = 0; index < outputs_.size(); ++index) {
-    const auto holds = [&](const auto& it) {
-      return it.second.is_held && index < it.second.outputs.size() && it.second.outputs[index];
-    };
-    if (outputs_[index].is_muted_early && std::ranges::any_of(early_mutes_, holds))
-      held.push_back(static_cast<media::OutputId>(index));
+    if (outputs_[index].is_muted_early && unsaved_mutes_.holds(index))
+      lists.outputs.push_back(static_cast<media::OutputId>(index));
   }
-  has_other_held_mutes_ |= std::exchange(held_mutes_, held) != held;
-}
-
-std::optional<std::vector<media::OutputId>> OutputDriver::take_held_mutes() {
-  return std::exchange(has_other_held_mutes_, false) ? std::optional(held_mutes_) : std::nullopt;
+  mute_lists_ = std::move(lists);
 }
 
 // ---- Ceilings
@@ -251,21 +116,17 @@ bool OutputDriver::shorten_tones(proto::Op& op, std::optional<media::SampleTime>
 }
 
 Result<> OutputDriver::check_tones(const Table& table, const proto::Op& op) const {
-  std::vector<bool> unmuted;
+  std::set<std::size_t> unmuted;
   for (const proto::Edit& edit : op.patch().edits()) {
-    const proto::Route& span = edit.route();
-    if (sets(edit, Setting::mute) && edit.value() == 0) mark(unmuted, span.output(), span.count());
+    const std::size_t first = edit.route().output();
+    const std::size_t end = std::min<std::size_t>(first + edit.route().count(), outputs_.size());
+    for (std::size_t index = first; index < end && sets(edit, Setting::mute) && edit.value() == 0; ++index)
+      unmuted.insert(index);
     if (edit.tone().length() == 0) continue;
     if (playout_.is_muted_for_want_of_lock())
       return fail("{} is muted until its clock locks, by mute_when_unlocked", table.show().name());
-    for (const auto& [request, mute] : early_mutes_) {
-      std::vector<bool> held = mute.is_held ? mute.outputs : std::vector<bool>{};
-      take_away(held, mute.unmuted);
-      take_away(held, unmuted);
-      for (std::size_t index = span.output(); index < std::min<std::size_t>(span.output() + span.count(), held.size());
-           ++index) {
-        if (held[index]) return refuse_tone_on_muted(table, index);
-      }
+    for (std::size_t index = first; index < end; ++index) {
+      if (unsaved_mutes_.holds_for_good(index) && !unmuted.contains(index)) return refuse_tone_on_muted(table, index);
     }
   }
   return {};
@@ -273,13 +134,8 @@ Result<> OutputDriver::check_tones(const Table& table, const proto::Op& op) cons
 
 void OutputDriver::note_done(const Table& table, const proto::Op& op, LocalTime accepted) {
   if (const proto::Cue* cue = table.cue(op.request()); cue && op.has_at()) add_early_falls(table, *cue);
+  unsaved_mutes_.note_done(op, accepted);
   for (const proto::Edit& edit : op.patch().edits()) {
-    for (auto& [request, mute] : early_mutes_) {
-      if (sets(edit, Setting::restore_begins) && is_before(mute, op, accepted)) mute.unmuted_by = edit.value();
-      if ((sets(edit, Setting::mute) && edit.value() == 0 && is_before(mute, op, accepted)) ||
-          (sets(edit, Setting::restore_ends) && edit.value() == mute.unmuted_by))
-        mark(mute.unmuted, edit.route().output(), edit.route().count());
-    }
     if (!sets(edit, Setting::tone)) continue;
     const std::size_t end = std::min<std::size_t>(edit.route().output() + edit.route().count(), outputs_.size());
     for (std::size_t index = edit.route().output(); index < end; ++index)
@@ -315,11 +171,12 @@ std::optional<std::vector<media::OutputId>> OutputDriver::take_tones() {
 // ---- Settings
 
 LocalTime OutputDriver::run(const Table& table, const Switcher& switcher, LocalTime now) {
-  LocalTime next = drop_early_mutes(table, now);
+  LocalTime next = unsaved_mutes_.run(table, now);
+  is_stale_ |= unsaved_mutes_.take_change();
   drop_ceilings(table, switcher, now);
   if (std::exchange(is_stale_, false)) {
     set_outputs(table, switcher, now);
-    list_held_mutes();
+    list_unsaved_mutes(table);
   }
   // The switcher asks for the turns that end its wait for a stream.
   const LocalTime poll = switcher.held().serial < next_switch(switcher) ? now + 1ms : LocalTime::never();
@@ -353,9 +210,7 @@ void OutputDriver::set_outputs(const Table& table, const Switcher& switcher, Loc
   outputs_.resize(wanted.size());
   for (std::size_t index = 0; index < wanted.size(); ++index) {
     OutputSettings settings = settings_of(wanted[index]);
-    const bool is_muted_early = settings[Setting::mute] == 0 && std::ranges::any_of(early_mutes_, [&](const auto& it) {
-                                  return index < it.second.outputs.size() && it.second.outputs[index];
-                                });
+    const bool is_muted_early = settings[Setting::mute] == 0 && unsaved_mutes_.mutes(index);
     has_news_ |= std::exchange(outputs_[index].is_muted_early, is_muted_early) != is_muted_early;
     if (is_muted_early) settings[Setting::mute] = 1;
 
@@ -392,11 +247,7 @@ bool OutputDriver::has_reached(const proto::Receipt& receipt, LocalTime now) con
       const Output& output = outputs_[index];
       const bool minds_a_mute = set_mutes || (set_tones && tones_end_.contains(static_cast<media::OutputId>(index)));
       if (now < output.settled || (set_gains && output.awaits_gain)) return false;
-      const auto is_lapsing = [&](const auto& it) {
-        return index < it.second.unmuted.size() && it.second.unmuted[index];
-      };
-      if (restores &&
-          (output.awaits_unmute || (output.is_muted_early && std::ranges::any_of(early_mutes_, is_lapsing))))
+      if (restores && (output.awaits_unmute || (output.is_muted_early && unsaved_mutes_.is_lapsing(index))))
         return false;
       if (minds_a_mute && (output.awaits_unmute || output.is_muted_early)) return false;
     }

@@ -8,14 +8,12 @@
 #include "control/table/playout.hpp"
 #include "control/table/switcher.hpp"
 #include "control/table/table.hpp"
+#include "control/table/unsaved_mutes.hpp"
 
 namespace corvane::control {
 
 class OutputDriver {
  public:
-  /// An unmute that has run ends an early mute this much later, unless the leader repeats that mute meanwhile.
-  static constexpr Duration kEarlyMuteLapses = 3s;
-
   /// A level is ramped as its samples fire, while a route is cut at a stamp, which fires later. So a level that is
   /// raised stays down until the sources that its output has lost have played out.
   struct Ceiling {
@@ -31,11 +29,8 @@ class OutputDriver {
   Ceilings hand_over(const Tails& tails, LocalTime now) const;
   void inherit(Ceilings ceilings) { ceilings_ = std::move(ceilings); }
 
-  /// `status` is the device's own.
-  void hear(const proto::EarlyMutes& early, const Status& status, const Table& table);
-  /// The leader that is attaching the device may know nothing of the early mutes. They last until an unmute.
-  void note_invitation();
-  void note_grant(const Status& status);
+  UnsavedMutes& unsaved_mutes() { return unsaved_mutes_; }
+
   /// The table's settings may have changed.
   void note_change() { is_stale_ = true; }
   /// The next levels are set with no ramp, as at power-up, so that an output which has been silent does not sound one.
@@ -49,8 +44,6 @@ class OutputDriver {
   bool shorten_tones(proto::Op& op, std::optional<media::SampleTime> sample, Duration held) const;
   /// Fails if a mute that `table` does not have would silence a tone of `op`.
   Result<> check_tones(const Table& table, const proto::Op& op) const;
-  /// Whether `op` only unmutes, and mutes that came after it was `accepted` hold all its outputs.
-  bool is_overtaken(const proto::Op& op, LocalTime accepted) const;
   /// `table` is about to take `op`. An output that this removes plays on for a moment, and gets its last level now.
   void before_change(const Table& table, const proto::Op& op);
 
@@ -68,20 +61,15 @@ class OutputDriver {
   /// The outputs that have a tone, if those have changed since the last call.
   std::optional<std::vector<media::OutputId>> take_tones();
 
-  /// See Status::held_mutes. Nothing unless they have changed since the last call.
-  std::optional<std::vector<media::OutputId>> take_held_mutes();
+  struct MuteLists {
+    std::vector<media::OutputId> outputs{};  ///< see Status::held_mutes
+    std::vector<HeldMute> requests{};
+    proto::EarlyMutes to_keep{};
+  };
+  /// Nothing unless they may have changed since the last call.
+  std::optional<MuteLists> take_mute_lists() { return std::exchange(mute_lists_, std::nullopt); }
 
  private:
-  struct EarlyMute {
-    std::vector<bool> outputs;
-    bool is_held = false;                   ///< the leader that is attaching the device, or has, has not named it
-    std::vector<bool> unmuted{};            ///< by requests that have run since it was last named
-    LocalTime lapses = LocalTime::never();  ///< on those outputs
-    LocalTime heard = LocalTime::never();   ///< first; the next turn fills it in
-    std::vector<bool> muted_since{};        ///< by controllers that did not lead
-    std::int32_t unmuted_by = 0;            ///< the tag of a restore that began after it
-  };
-
   /// An output to which a cue gives both a new source and a lower level has that level from the cue's arming.
   struct EarlyFall {
     RequestKey cue = 0;
@@ -96,11 +84,7 @@ class OutputDriver {
     LocalTime settled{};
   };
 
-  LocalTime drop_early_mutes(const Table& table, LocalTime now);
-  void list_held_mutes();
-  /// When a controller that did not lead first sent the request, if one did.
-  LocalTime first_heard(RequestKey request) const;
-  bool is_before(const EarlyMute& mute, const proto::Op& op, LocalTime accepted) const;
+  void list_unsaved_mutes(const Table& table);
   void add_early_falls(const Table& table, const proto::Cue& cue);
   void add_ceiling(std::size_t index, const OutputState& wanted, media::OutputLevel asked, const Switcher& switcher,
                    LocalTime now);
@@ -120,10 +104,8 @@ class OutputDriver {
   std::multimap<std::size_t, EarlyFall> early_falls_;  ///< by output
   Ceilings ceilings_;
 
-  std::map<std::pair<RequestKey, std::uint64_t>, EarlyMute> early_mutes_;  ///< by request and digest
-  std::vector<media::OutputId> held_mutes_;
-  bool has_other_held_mutes_ = false;
-  std::uint64_t granted_after_ = 0;  ///< the sequence of the last status before this session
+  UnsavedMutes unsaved_mutes_;
+  std::optional<MuteLists> mute_lists_;
 
   std::map<media::OutputId, media::Tone> new_tones_;
   std::map<media::OutputId, LocalTime> tones_end_;

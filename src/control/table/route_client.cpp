@@ -19,7 +19,7 @@ RouteClient::RouteClient(const RouteClientSettings& settings, std::uint64_t entr
       health_(settings.node, settings.outputs, random_.uniform(), transport_, switcher_),
       inbox_(attachment_),
       changes_(table_, attachment_, driver_, observer),
-      saver_(table_, attachment_, changes_, health_, outlet),
+      saver_(settings.node, table_, attachment_, changes_, health_, outlet),
       start_up_(table_, inbox_, health_),
       player_(parts(), playout),
       runner_(parts(), player_, wait_) {
@@ -61,7 +61,7 @@ bool RouteClient::on_datagram(Leg leg, Bytes datagram) {
                  [&](proto::Invite& invite) { hear(from, invite); },
                  [&](proto::Grant& grant) { hear(from, grant); },
                  [&](proto::Ops& ops) { hear(std::move(ops)); },
-                 [&](proto::EarlyMutes& early) { driver_.hear(early, status(), table_); },
+                 [&](proto::EarlyMutes& early) { driver_.unsaved_mutes().hear(std::move(early), status()); },
                  [&](proto::Release& release) { inbox_.hear(release); },
                  [](auto&) {},
              },
@@ -73,7 +73,7 @@ void RouteClient::hear(Uid controller, const proto::Invite& invite) {
   const std::optional<proto::Hello> hello = attachment_.answer(invite);
   if (!hello) return;
   transport_.send(controller, *hello);
-  driver_.note_invitation();
+  driver_.unsaved_mutes().note_invitation();
 }
 
 void RouteClient::hear(Uid controller, const proto::Grant& grant) {
@@ -82,7 +82,7 @@ void RouteClient::hear(Uid controller, const proto::Grant& grant) {
   if (verdict == Attachment::Verdict::ignored) return;
   if (verdict == Attachment::Verdict::took_mirror) note_new_table(TableCause::restored);
   attachment_.attach(grant);
-  driver_.note_grant(status());
+  driver_.unsaved_mutes().note_grant(status());
   changes_.tell({.cause = TableCause::other, .key = controller});
   if (player_.lacks_table()) start_up_.wait_again();  // the mailbox follows
   inbox_.begin_session(grant.leader());
@@ -102,6 +102,7 @@ void RouteClient::hear(proto::Ops&& ops) {
 
 void RouteClient::note_new_table(TableCause cause) {
   changes_.note_new_table(cause);
+  if (cause == TableCause::restored) driver_.unsaved_mutes().forget_loaded();
   prover_.reset();
   wait_.note_new_table();
   player_.follow_soon();
@@ -140,6 +141,7 @@ LocalTime RouteClient::run(LocalTime now, const std::optional<Timeline>& clock) 
   const auto sample = clock ? std::optional(media::sample_at(clock->show_time(now))) : std::nullopt;
   attachment_.time_answers(now);
   if (clock) switcher_.catch_up(now, *clock);
+  driver_.unsaved_mutes().begin_turn(table_, now, clock ? std::optional(clock->show_time(now)) : std::nullopt);
   next_run_ = runner_.run(now, sample);
   next_run_ = std::min(next_run_, follow_table(now, sample));
   next_run_ = std::min(next_run_, player_.drive_outputs(now));
@@ -204,6 +206,7 @@ void RouteClient::on_opened(const Contents& contents) {
     note_new_table(TableCause::loaded);
   }
   saver_.on_opened(contents);
+  if (!is_behind) driver_.unsaved_mutes().load(saver_.kept_mutes());
   stirred_ = true;
 }
 

@@ -92,7 +92,7 @@ class RouteClient {
   LocalTime follow_table(LocalTime now, std::optional<media::SampleTime> sample);
   LocalTime report(LocalTime now);
   TableParts parts() {
-    return {table_, attachment_, inbox_, changes_, start_up_, switcher_, driver_, prover_, health_};
+    return {table_, attachment_, inbox_, changes_, start_up_, switcher_, driver_, prover_, health_, saver_};
   }
 
   Random random_;

@@ -49,6 +49,7 @@ TablePlayer::TablePlayer(const TableParts& parts, Playout& playout)
       driver_(parts.driver),
       prover_(parts.prover),
       health_(parts.health),
+      saver_(parts.saver),
       playout_(playout) {}
 
 void TablePlayer::configure(std::uint16_t outputs, const std::vector<FileRoute>& file_routes) {
@@ -83,9 +84,12 @@ LocalTime TablePlayer::drive_outputs(LocalTime now) {
   if (switcher_.revision() == 0 || (lacks_table_ && must_follow_)) return LocalTime::never();
   const LocalTime next = driver_.run(is_blank(table_) ? file_table_ : table_, switcher_, now);
   must_prove_ |= driver_.take_news();
-  if (auto held = driver_.take_held_mutes()) {
-    health_.status().held_mutes = std::move(*held);
-    health_.hurry();
+  if (auto lists = driver_.take_mute_lists()) {
+    Status& status = health_.status();
+    if (status.held_mutes != lists->outputs || status.held_requests != lists->requests) health_.hurry();
+    status.held_mutes = std::move(lists->outputs);
+    status.held_requests = std::move(lists->requests);
+    saver_.keep_mutes(std::move(lists->to_keep));
   }
   if (auto tones = driver_.take_tones()) {
     health_.incidents.line_check().tones = std::move(*tones);

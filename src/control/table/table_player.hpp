@@ -8,6 +8,7 @@
 #include "control/table/receipt_prover.hpp"
 #include "control/table/start_up.hpp"
 #include "control/table/table_changes.hpp"
+#include "control/table/table_saver.hpp"
 
 namespace corvane::control {
 
@@ -22,6 +23,7 @@ struct TableParts {
   OutputDriver& driver;
   ReceiptProver& prover;
   HealthReporter& health;
+  TableSaver& saver;
 };
 
 class TablePlayer {
@@ -60,6 +62,7 @@ class TablePlayer {
   OutputDriver& driver_;
   ReceiptProver& prover_;
   HealthReporter& health_;
+  TableSaver& saver_;
   Playout& playout_;
 
   Table file_table_;

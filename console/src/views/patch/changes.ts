@@ -1,6 +1,6 @@
 // Sends a change, follows it to its outcome, and remembers how to take it back.
 import { useEffect, useState } from "preact/hooks";
-import { ask, pause, Refusal } from "../../api";
+import { ask, otherControllers, pause, Refusal } from "../../api";
 import { Tone, toneOfOutcome } from "../../tones";
 import { Feed, Health, Output, Outputs, Reply, Route, Show } from "../../types";
 import { noteUnfinished } from "../../unfinished";
@@ -107,6 +107,8 @@ const freshId = () => [...crypto.getRandomValues(new Uint32Array(3))].map((part)
 /** A change that has no outcome yet. It is not `accepted` again after a failure, in which the controller may lose it. */
 interface Open {
   change: Change;
+  /** By `performance.now()`. */
+  givenAt: number;
   emergency: boolean;
   accepted: boolean;
   /** It runs only under the leader's present one, so no late copy can. One from before it was made would mark it as a retry. */
@@ -163,7 +165,7 @@ async function awaitTurn(mine: Open) {
 }
 
 async function inTurn(change: Change, work: (mine: Open) => Promise<unknown>) {
-  const mine = { change, emergency: desk.emergency, accepted: false };
+  const mine = { change, givenAt: performance.now(), emergency: desk.emergency, accepted: false };
   desk.emergency = false;
   open.push(mine);
   noteUnfinished(open.map((it) => it.change.label));
@@ -218,7 +220,11 @@ async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>)
       if (mine.mayRemove) sent.may_remove = [...(request.may_remove ?? []), ...mine.mayRemove];
       // A later mute waits until an unmute is accepted, so the news of that must not be held back for its outcome.
       const waitMs = mine.change.queue === "mutes" && !isMute(mine.change) && !mine.accepted ? 0 : 1000;
-      const reply = await ask<Reply>(`${path}?wait_ms=${waitMs}`, { method, body: sent, patienceMs });
+      const age = mine.change.queue === "mutes" ? `&age_ms=${Math.floor(performance.now() - mine.givenAt)}` : "";
+      // This controller may be dead, and any other passes a mute on to the racks.
+      for (const peer of isMute(mine.change) && !mine.accepted ? otherControllers() : [])
+        ask(`${path}?wait_ms=0${age}`, { method, body: sent, of: peer, patienceMs: 1000 }).catch(() => {});
+      const reply = await ask<Reply>(`${path}?wait_ms=${waitMs}${age}`, { method, body: sent, patienceMs });
       await onAccepted?.(reply);
       onAccepted = undefined;
       mine.accepted = true;
