@@ -39,6 +39,20 @@ TEST_F(ALeaderThatMayHaveARival, HasNoDoubtOfARackThatIsSwitchedOffWhileItLeads)
   EXPECT_FALSE(desk().devices()[0].may_have_more);
 }
 
+TEST_F(ALeaderThatMayHaveARival, TakesNothingFromARackThatItHasLostWithoutTheCrewsWord) {
+  model.node(0).cut = {true, true};
+  model.run_for(5s);
+  const Blob narrower = model.edited_file([](Plant& it) { --it.devices[0].outputs; });
+  const Blob file = model.edited_file([](Plant& it) { it.streams.back().removed = true; });
+  for (const Blob& each : {narrower, file}) {
+    const Reply reply = ask(ApplyShow{.file = each});
+    EXPECT_EQ(reply.outcome, Outcome::unavailable);
+    EXPECT_EQ(reply.wait, Wait::unheard_routes);
+    EXPECT_THAT(reply.reason, HasSubstr("rack-0 cannot be heard"));
+  }
+  EXPECT_EQ(ask(ApplyShow{.file = file, .switched_off = {rack(0)}}, 5s).outcome, Outcome::acknowledged);
+}
+
 TEST_F(AtTheDesk, AnEmptyStoreThatHearsNoKeeperConfirmsNoRouteUnderAnOldName) {
   model.node(0).cut = {true, true};
   const Blob file = model.edited_file([](Plant& it) { it.streams[0].source.name = "band"; });

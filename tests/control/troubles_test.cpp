@@ -87,5 +87,14 @@ TEST_F(Troubles, AStoreWithATableFromALaterBuildIsLeftAsItIs) {
   EXPECT_EQ(model.store().contents, later);
 }
 
+TEST_F(AtTheDesk, AStoreThatStopsAnsweringIsTold) {
+  model.store().slowness = 15s;
+  ask(add(0, 4, 1), 12s);
+  EXPECT_THAT(desk().leadership().trouble, HasSubstr("stopped answering"));
+  model.store().slowness = {};
+  model.run_for(10s);
+  EXPECT_EQ(desk().leadership().trouble, "");
+}
+
 }  // namespace
 }  // namespace corvane::control::test

@@ -19,7 +19,8 @@ constexpr NodeId kDesk = 0;
 constexpr NodeId kAmp = 4;
 constexpr auto kMix = "{ stream = 'mix', to = 'amp' }";
 
-show::Show file_with(std::string_view label, std::string_view routes = kMix, std::string_view amp = "name = 'amp'") {
+show::Show file_with(std::string_view label, std::string_view routes = kMix, std::string_view amp = "name = 'amp'",
+                     std::string_view streams = "'mix', 'mics'") {
   return parsed(fmt::format(R"(
     switch = [{{ name = "core" }}]
     grandmaster = [{{ name = "gm", switch = "core" }}]
@@ -27,9 +28,9 @@ show::Show file_with(std::string_view label, std::string_view routes = kMix, std
     device = [{{ name = "desk", kind = "console", switch = "core" }},
               {{ name = ["a", "b", "c"], kind = "stage-box", switch = "core", keeper = true, outputs = 4 }},
               {{ {}, kind = "amplifier", switch = "core", outputs = 6, labels = ["{}"] }}]
-    stream = [{{ name = ["mix", "mics"], from = "desk" }}]
+    stream = [{{ name = [{}], from = "desk" }}]
     route = [{}])",
-                            amp, label, routes));
+                            amp, label, streams, routes));
 }
 
 Patch set(Setting setting, int value) { return {.settings = {{"amp", 0, 2, setting, value}}}; }
@@ -86,6 +87,17 @@ class EndedFork : public testing::Test, public RunningPlant {
     return routes;
   }
 };
+
+TEST_F(EndedFork, NeedsConsentToDropAStreamThatTheOtherSideMayUseOutOfSight) {
+  fork(file_with("laptop", kMix, "name = 'amp'", "'mix', 'mics', 'extra'"));
+  reach();
+  ApplyShow keep{.kind = ApplyShow::Kind::keep, .side = "control"};
+  const control::Reply reply = ask(keep);
+  EXPECT_EQ(reply.refusal, control::Refusal::would_remove);
+  EXPECT_THAT(reply.reason, testing::HasSubstr("from extra that amp has in scenes"));
+  keep.may_remove = {"extra"};
+  EXPECT_THAT(ask(keep), IsAcknowledged());
+}
 
 TEST_F(EndedFork, CompletesTheMuteAndTheGainThatWaitedForIt) {
   fork();

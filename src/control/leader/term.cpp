@@ -8,6 +8,7 @@ namespace corvane::control {
 namespace {
 
 constexpr Duration kSaveRetry = 500ms;
+constexpr Duration kLongestCommit = 10s;
 
 }  // namespace
 
@@ -48,6 +49,8 @@ Result<> Term::load(const Contents& store, LocalTime now) {
 Leadership Term::leadership() const {
   const std::string of_tables = receivers_.freshness().trouble();
   const std::string& damage = of_tables.empty() ? damage_ : of_tables;
+  if (commit_began_ && now_ - *commit_began_ > kLongestCommit)
+    return {true, show_.promise(), "the store has stopped answering"};
   return {true, show_.promise(), failure_.empty() ? damage : failure_};
 }
 
@@ -107,6 +110,7 @@ std::optional<Reply> Term::reply(std::string_view id, LocalTime now) const {
 
 LocalTime Term::run(bool may_lead, bool may_have_rival, LocalTime now) {
   now_ = now;
+  may_have_rival_ = may_have_rival;
   LocalTime next = may_lead ? show_.run(now) : show_.stand_by(now);
   receivers_.freshness().note_cut_off(
       may_have_rival && !(may_lead && show_.is_attached() && !show_.has_unheard_rival(now)), now);

@@ -52,6 +52,7 @@ class Term final : private ShowHost {
  private:
   const Mirrors& mirrors() const override { return receivers_.mirrors(); }
   std::optional<ShowTime> show_time(LocalTime now) const override { return receivers_.time().show_time(now); }
+  bool may_have_rival() const override { return may_have_rival_; }
   bool has_requests() const override;
   void on_show_changed(bool is_from_nodes) override;
   void on_outcome(RequestKey request, std::uint64_t digest, Reply reply) override;
@@ -71,6 +72,7 @@ class Term final : private ShowHost {
   LocalTime retry_at_;
   std::string failure_;
   std::string damage_;
+  bool may_have_rival_ = false;
   bool has_old_store_ = false;
   bool has_queued_version_ = false;  ///< since the last commit began
 };

@@ -86,7 +86,8 @@ void set_keepers(proto::ShowVersion& version, const CompiledShow& show, bool eve
 }
 
 ApplyFacts Applies::facts(LocalTime now) const {
-  return {context_.show, context_.host.mirrors(), context_.boxes, context_.host.show_time(now), now};
+  return {context_.show, context_.host.mirrors(),       context_.boxes, context_.host.show_time(now),
+          now,           context_.host.may_have_rival()};
 }
 
 // ---- The quorum
@@ -291,6 +292,8 @@ Result<Applies::Proposal> Applies::propose(const ApplyShow& apply, std::uint64_t
     if (!theirs) continue;
     if (apply.kind == Kind::keep) keep_routes_of(*theirs, *next, plan.receipt);
     std::ranges::copy(losses_on_fork(known, fork->id, *theirs, *next), std::back_inserter(plan.losses));
+    if (!plan.on_a_fork)
+      plan.on_a_fork = possible_loss_on_fork(known, theirs->plant, fork->id, next->plant, apply.may_remove);
   }
   return Proposal{std::move(*next), std::move(version), std::move(plan), kept};
 }

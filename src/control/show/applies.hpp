@@ -22,6 +22,9 @@ class ShowHost {
   virtual const Mirrors& mirrors() const = 0;
   virtual std::optional<ShowTime> show_time(LocalTime now) const = 0;
 
+  /// As in ApplyFacts.
+  virtual bool may_have_rival() const = 0;
+
   /// Whether any mirror has a receipt, or a request waits for a receiver that has reported to this store.
   virtual bool has_requests() const = 0;
 

@@ -240,38 +240,54 @@ Verdict check_consent(const ApplyFacts& /*facts*/, const ApplyCase& asked) {
     return must_refuse(Refusal::would_remove,
                        "it would now remove other routes than were listed; compare the file again", all);
   const std::vector<Loss> losses = not_allowed(all, apply.may_remove);
-  if (losses.empty()) return {};
-  return must_refuse(Refusal::would_remove, describe(losses), losses);
+  if (!losses.empty()) return must_refuse(Refusal::would_remove, describe(losses), losses);
+  const std::optional<PossibleLoss>& unseen = asked.plan.on_a_fork;
+  if (!unseen) return {};
+  return must_refuse(Refusal::would_remove,
+                     fmt::format("it would remove any routes {} that {} has in scenes, in armed changes or as backups, "
+                                 "which cannot be seen across a fork; keep the other side, or give --remove-routes",
+                                 unseen->routes, unseen->receiver));
 }
 
 /// A receiver that this leader has not heard may hold routes that the store has lost, from any stream.
 Verdict check_unheard(const ApplyFacts& facts, const ApplyCase& asked) {
   const ApplyShow& apply = apply_of(asked);
-  if (apply.kind != ApplyShow::Kind::apply) return {};
-  const auto narrowed = std::ranges::find_if(facts.show.plant.streams, [&](const Plant::Stream& it) {
-    return shrinks(it, asked.next.plant) && !covers(apply.may_remove, it.source.name);
-  });
-  for (const auto& [uid, mirror] : facts.mirrors) {
-    const Plant::Device& device = mirror.device();
-    if (device.outputs == 0 || mirror.has_been_live() || covers(apply.may_remove, device.name)) continue;
-    const bool is_patched = std::ranges::any_of(asked.plan.receipt.parts(), [&](const proto::ApplyPart& it) {
-      return it.receiver() == device.uid && !it.added().empty();
-    });
-    if (const bool loses = shrinks(device, asked.next.plant); loses || is_patched) {
-      return must_wait(
-          fmt::format(
-              "{} has not been heard, and may have routes on the outputs that {}; switch it on, or allow their removal",
-              device.name, loses ? "it loses" : "the file patches"),
-          Wait::unheard_routes);
-    }
-    if (narrowed != facts.show.plant.streams.end()) {
-      return must_wait(
-          fmt::format("{} has not been heard, and may have routes from {}; switch it on, or allow their removal",
-                      device.name, narrowed->source.name),
-          Wait::unheard_routes);
-    }
+  if (apply.kind == ApplyShow::Kind::reset) return {};
+  const auto is_unheard = [&](const Plant::Device& it) { return !facts.mirrors.at(it.uid).has_been_live(); };
+  // One that is heard and has forked is judged by its own side's show.
+  const auto is_unknown = [&](const Plant::Device& it) {
+    return is_unheard(it) &&
+           (apply.kind == ApplyShow::Kind::apply || !facts.mirrors.at(it.uid).link().reachable(facts.now));
+  };
+  std::optional<PossibleLoss> loss = possible_loss(facts.show.plant, asked.next.plant, apply.may_remove, is_unknown);
+  for (const proto::ApplyPart& part : asked.plan.receipt.parts()) {
+    if (loss || apply.kind != ApplyShow::Kind::apply || part.added().empty()) continue;
+    const auto mirror = facts.mirrors.find(part.receiver());
+    if (mirror == facts.mirrors.end()) continue;
+    const Plant::Device& device = mirror->second.device();
+    if (device.outputs > 0 && is_unheard(device) && !covers(apply.may_remove, device.name))
+      loss = {device.name, "on the outputs that the file patches"};
   }
-  return {};
+  if (!loss) return {};
+  return must_wait(fmt::format("{} has not been heard, and may have routes {}; switch it on, or allow their removal",
+                               loss->receiver, loss->routes),
+                   Wait::unheard_routes);
+}
+
+/// One that it has lost may be beyond a split, with a controller that this one has never heard. To take a rack out of
+/// the show is the crew's word on that rack.
+Verdict check_out_of_reach(const ApplyFacts& facts, const ApplyCase& asked) {
+  const ApplyShow& apply = apply_of(asked);
+  if (apply.kind == ApplyShow::Kind::reset || !facts.may_have_rival) return {};
+  const auto loss = possible_loss(facts.show.plant, asked.next.plant, apply.may_remove, [&](const Plant::Device& it) {
+    return !facts.mirrors.at(it.uid).link().reachable(facts.now) && !covers(apply.switched_off, it.name) &&
+           same_in(asked.next.plant, it) != nullptr;
+  });
+  if (!loss) return {};
+  return must_wait(fmt::format("{} cannot be heard, and another controller may have given it routes {}; restore "
+                               "contact, name it with --switched-off, or allow their removal",
+                               loss->receiver, loss->routes),
+                   Wait::unheard_routes);
 }
 
 Verdict check_room(const ApplyFacts& /*facts*/, const ApplyCase& asked) {
@@ -423,8 +439,8 @@ tl::unexpected<Reply> must_refuse(Refusal refusal, std::string reason, std::vect
 
 Verdict check_apply(const ApplyFacts& facts, const ApplyCase& asked) {
   for (const auto check : {check_leader, check_foreign_streams, check_settings, check_rehearsal, check_clocks,
-                           check_voters, check_armed, check_consent, check_unheard, check_room, check_boxes,
-                           check_addresses, check_latency, check_recorders, check_scenes}) {
+                           check_voters, check_armed, check_consent, check_unheard, check_out_of_reach, check_room,
+                           check_boxes, check_addresses, check_latency, check_recorders, check_scenes}) {
     if (Verdict verdict = check(facts, asked); !verdict) return verdict;
   }
   return {};

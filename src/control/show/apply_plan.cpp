@@ -557,6 +557,29 @@ void keep_routes_of(const CompiledShow& side, const CompiledShow& next, proto::S
   }
 }
 
+std::optional<PossibleLoss> possible_loss(const Plant& plant, const Plant& next,
+                                          const std::vector<std::string>& may_remove,
+                                          const std::function<bool(const Plant::Device&)>& is_unknown) {
+  const auto narrowed = std::ranges::find_if(
+      plant.streams, [&](const Plant::Stream& it) { return shrinks(it, next) && !covers(may_remove, it.source.name); });
+  for (const Plant::Device& device : plant.devices) {
+    if (device.removed || device.outputs == 0 || covers(may_remove, device.name) || !is_unknown(device)) continue;
+    if (shrinks(device, next)) return PossibleLoss{device.name, "on the outputs that it loses"};
+    if (narrowed != plant.streams.end()) return PossibleLoss{device.name, "from " + narrowed->source.name};
+  }
+  return std::nullopt;
+}
+
+std::optional<PossibleLoss> possible_loss_on_fork(const ApplyFacts& facts, const Plant& side, const ShowId& id,
+                                                  const Plant& next, const std::vector<std::string>& may_remove) {
+  return possible_loss(side, next, may_remove, [&](const Plant::Device& device) {
+    const auto found = facts.mirrors.find(device.uid);
+    if (found == facts.mirrors.end()) return true;
+    const StatusLink& link = found->second.link();
+    return !link.reachable(facts.now) || link.status()->show == id;
+  });
+}
+
 std::vector<Loss> losses_on_fork(const ApplyFacts& facts, const ShowId& fork, const CompiledShow& theirs,
                                  const CompiledShow& next) {
   std::vector<Loss> losses;

@@ -18,13 +18,21 @@ struct ApplyFacts {
   const BoxDirectory& boxes;
   std::optional<ShowTime> time;
   LocalTime now;
+  bool may_have_rival = false;  ///< a controller with another store could lead the nodes that this one cannot hear
+};
+
+/// A receiver whose table is not known, and routes of it that the next version would cut.
+struct PossibleLoss {
+  std::string receiver;
+  std::string routes;  ///< for people: "from talk"
 };
 
 struct ApplyPlan {
   proto::ShowReceipt receipt;  ///< its parts and altered streams
   std::vector<Loss> losses;
-  Result<> room;                 ///< on every link
-  Result<> room_beside_unheard;  ///< even for the routes that the store may have lost
+  std::optional<PossibleLoss> on_a_fork;  ///< to which the crew has not consented
+  Result<> room;                          ///< on every link
+  Result<> room_beside_unheard;           ///< even for the routes that the store may have lost
 };
 
 /// The removed receivers that may still be playing these streams, and so keep their room on the links.
@@ -38,6 +46,16 @@ ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next,
 /// What `next` takes from the routes that the receivers on another side of a fork say they play.
 std::vector<Loss> losses_on_fork(const ApplyFacts& facts, const ShowId& fork, const CompiledShow& theirs,
                                  const CompiledShow& next);
+
+/// The first that `may_remove` does not cover, among the receivers of `plant` whose table `is_unknown`.
+std::optional<PossibleLoss> possible_loss(const Plant& plant, const Plant& next,
+                                          const std::vector<std::string>& may_remove,
+                                          const std::function<bool(const Plant::Device&)>& is_unknown);
+
+/// The same for the receivers that may have been on the `side` of a fork that runs `id`. Only a leader of their own
+/// side is told of their scenes, armed changes and backup sources.
+std::optional<PossibleLoss> possible_loss_on_fork(const ApplyFacts& facts, const Plant& side, const ShowId& id,
+                                                  const Plant& next, const std::vector<std::string>& may_remove);
 
 /// Whether `next` leaves the receiver in the show, but takes a route or a part of a scene that `table` may have been
 /// given after its version `since`.
