@@ -72,6 +72,11 @@ void RecallHistory::add(const control::LogEntry& entry) {
     if (entry.id.ends_with("-undoes-" + recall.id) && may_have_run(entry.outcome)) recall.undone_by = entry.order;
   }
   if (entry.recalls.empty()) return;
+  // A reset, which alone patches nothing, also ends the recalls that are armed for after it.
+  const bool is_reset = !control::is_name(entry.recalls) && !entry.patched_at && may_have_run(entry.outcome);
+  for (Recall& recall : recalls_) {
+    if (is_reset && recall.undone_by == 0) recall.undone_by = entry.order;
+  }
   // Show time may have begun again, and then no earlier time can be compared with this one.
   std::erase_if(recalls_,
                 [&](const Recall& earlier) { return entry.time && earlier.accepted > *entry.time + kTimeWavers; });

@@ -25,7 +25,7 @@ class RecallHistory {
     std::optional<ShowTime> at;  ///< the same, unless it was armed for later
     control::Outcome outcome = control::Outcome::pending;
     bool has_withdrawal = false;
-    std::uint64_t undone_by = 0;  ///< the order of the patch that takes it back
+    std::uint64_t undone_by = 0;  ///< the order of the patch or the reset that takes it back
   };
 
   std::deque<Recall> recalls_;

@@ -47,6 +47,16 @@ TEST_F(ActiveScene, AnArmedRecallCountsFromItsTimeUnlessItIsWithdrawn) {
   EXPECT_EQ(at(30s), "armed");
 }
 
+TEST_F(ActiveScene, AResetEndsEveryEarlierRecallWheneverThatWasDue) {
+  log(1s, RecallScene{"fired"}, Outcome::acknowledged, 2s);
+  log(3s, RecallScene{"ended"}, Outcome::superseded, 10s);
+  log(3s, RecallScene{"at-a-rack-that-is-off"}, Outcome::pending, 20s);
+  history_.add({.order = ++order_, .time = ShowTime{} + 4s, .id = "reset", .recalls = "\n"});
+  for (const Duration time : {5s, 15s, 25s}) EXPECT_EQ(at(time), "");
+  history_.update({.outcome = Outcome::unavailable, .order = order_});
+  EXPECT_EQ(at(5s), "fired");
+}
+
 TEST_F(ActiveScene, OutlastsAShowTimeThatBeginsAgain) {
   log(100s, RecallScene{"friday"}, Outcome::acknowledged);
   EXPECT_EQ(at(1s), "friday");

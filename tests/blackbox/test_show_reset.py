@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from live import eventually
+from nmos import Client
 from patching import add, patchable, playing, show_file
 from product import CORVANE, as_file
 
@@ -21,6 +22,27 @@ def test_a_reset_exports_the_old_show_and_leaves_only_the_files_routes(tmp_path)
     (set_aside,) = tmp_path.glob("set-aside-*.toml")
     assert 'stream = "vocal"' in set_aside.read_text()
     assert subprocess.run([CORVANE, "plan", set_aside], capture_output=True).returncode == 0
+
+
+def test_a_reset_ends_a_scheduled_nmos_activation_and_an_apply_or_a_restart_does_not(tmp_path):
+    with patchable(tmp_path, "--nmos", "serve") as (plant, api):
+        client = Client(api)
+        later = client.connection_to("vocal", {"mode": "activate_scheduled_relative", "requested_time": "3600:0"})
+        assert client.patch("wedge-1:1", later).status == 202
+
+        def is_scheduled():
+            return client.get(client.path("receivers", "wedge-1:1") + "/staged")["activation"]["mode"] is not None
+
+        def restart():
+            plant.fault("power-off", "node=control", "for=100ms")
+            eventually(api.is_settled)
+
+        assert plant.ask("show", "apply", show_file(tmp_path), "--wait", 300).returncode == 0
+        restart()
+        assert is_scheduled()
+        assert plant.ask("show", "reset", show_file(tmp_path), "--export-to", tmp_path, "--wait", 300).returncode == 0
+        restart()
+        eventually(lambda: not is_scheduled())
 
 
 def test_a_reset_that_cannot_export_the_old_show_changes_nothing(tmp_path):

@@ -76,6 +76,7 @@ void Connections::begin(const Ticket& ticket) {
   if (ticket->terminal->kind == Kind::receiver)
     ticket->stream = own_stream_in(service_.show, service_.plant_id, devices_,
                                    resolved(service_.show, *ticket->terminal, ticket->staged));
+  ticket->birth = service_.show.nodes[ticket->terminal->node].birth;
   edit_of(*ticket);  // so that a mistake is refused now, and not when its time comes
   if (!time_) return ticket->done({503, kNoTime});
   Json& activation = ticket->staged["activation"];
@@ -102,10 +103,23 @@ void Connections::begin(const Ticket& ticket) {
   });
 }
 
+/// A terminal keeps its id when its device is born again, but all that was armed there ends.
+bool Connections::abandon_if_void(const Ticket& ticket) {
+  const std::uint32_t birth = service_.show.nodes[ticket->terminal->node].birth;
+  if (!is_listed(*ticket->terminal)) {
+    abandon(ticket, {404, kRemoved});
+  } else if (ticket->birth.value_or(birth) != birth) {
+    abandon(ticket, {409, "the show was begun afresh"});
+  } else {
+    return false;
+  }
+  return true;
+}
+
 void Connections::wait_for_time(const Ticket& ticket) {
   if (!is_under_way(ticket) || ticket->handed_over) return;
   if (!leadership_.leading) return let_go(ticket);
-  if (!is_listed(*ticket->terminal)) return abandon(ticket, {404, kRemoved});
+  if (abandon_if_void(ticket)) return;
   const Duration left = until_hand_over(*ticket);
   if (left <= 0s && time_ && knows_table(*ticket)) return hand_over_due(ticket->terminal->node);
   if (left > 0s && knows_table(*ticket) && ticket->found != outputs_of(*ticket)) {
@@ -161,8 +175,7 @@ bool Connections::awaits_a_neighbour(const Activation& activation) const {
 
 /// Adds it to `tickets` and its request to `submissions`, if it has one to make now.
 void Connections::prepare(const Ticket& ticket, std::vector<Ticket>& tickets, std::vector<Submission>& submissions) {
-  if (!is_under_way(ticket)) return;
-  if (!is_listed(*ticket->terminal)) return abandon(ticket, {404, kRemoved});
+  if (!is_under_way(ticket) || abandon_if_void(ticket)) return;
   if (!std::exchange(ticket->handed_over, true)) ticket->was_overtaken = is_overtaken(*ticket);
   // A removal takes whatever route feeds the output at its turn, so it must know whose that is.
   if (awaits_a_neighbour(*ticket)) return service_.server->after(kGlance, [this, ticket] { hand_over({ticket}); });

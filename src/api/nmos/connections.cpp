@@ -81,6 +81,7 @@ void Connections::inherit(const Diary::Contents& stored) {
     if (!terminal || notes_[id].under_way) continue;
     notes_[id].staged = entry.staged;
     notes_[id].under_way = tickets.emplace_back(std::make_shared<Activation>(Activation{entry, terminal, true, true}));
+    tickets.back()->birth = entry.birth.value_or(service_.show.nodes[terminal->node].birth);
   }
   for (const auto& [id, text] : stored.notes) {
     const Terminal* receiver = catalogue_.terminal(Kind::receiver, id);

@@ -116,6 +116,7 @@ class Connections {
   void drop_inherited_but(const Diary::Contents& kept);
   void cancel(const Terminal& terminal, const Done& done);
   void begin(const Ticket& ticket);
+  bool abandon_if_void(const Ticket& ticket);
   void wait_for_time(const Ticket& ticket);
   void hand_over_due(NodeId node);
   void hand_over(const std::vector<Ticket>& due);

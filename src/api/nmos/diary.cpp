@@ -24,6 +24,7 @@ void Diary::write(const std::string& terminal, const Entry* entry, const Then& t
     Json fields =
         Json::array({entry->staged, entry->who, entry->at.ns, entry->request, entry->found, entry->found_at.ns});
     if (entry->stream) fields.push_back(*entry->stream);
+    if (entry->stream && entry->birth) fields.push_back(*entry->birth);
     text = text_of(fields);
   }
   keep(kPrefix + terminal, text, then);
@@ -71,6 +72,7 @@ Diary::Contents Diary::read(const control::ControllerApi& desk) {
         fields[0], fields[1], ShowTime{fields[2].get<std::int64_t>()},
         fields[3], fields[4], ShowTime{fields[fields.size() > 5 ? 5 : 2].get<std::int64_t>()}};
     if (fields.size() > 6) entry.stream = fields[6].get<Uid>();
+    if (fields.size() > 7) entry.birth = fields[7].get<std::uint32_t>();
     entry.was_submitted = desk.reply(entry.request).has_value();
   }
   return contents;

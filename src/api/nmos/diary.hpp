@@ -17,6 +17,8 @@ class Diary {
     ShowTime found_at{};  ///< when they first did
     /// The show's stream that it meant when it was made, or zero for none. An earlier build did not keep that.
     std::optional<Uid> stream{};
+    /// Of its device, to which a reset gives another. Likewise.
+    std::optional<std::uint32_t> birth{};
     bool was_submitted = false;  ///< the log had its request when it was read
   };
 
