@@ -25,6 +25,7 @@ LocalTime RouteKeeper::run(const timing::SampleClock& samples, const timing::Clo
   renumbering_ = samples.renumbering();
   if (clock) incident_log().note_time(clock->show_time(now));
   incident_log().note_clock(status);
+  agent_.note_time(status.is_provisional());
   is_muted_for_want_of_lock_ = mutes_when_unlocked && status.state == timing::LockState::unlocked;
   incident_log().note_sound_system(converters_.sound_system());
   if (now >= clocks_due_) {

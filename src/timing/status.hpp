@@ -75,6 +75,11 @@ struct ClockStatus {
   Duration slew_left{};  ///< until the clock has slewed onto show time, to the nearest second, and 30 years at most
   std::optional<std::int16_t> unusual_utc_offset{};  ///< in seconds
 
+  /// Whether the time that it plays by is only from some box's calendar.
+  bool is_provisional() const {
+    return reason == Reason::provisional_time || (reason == Reason::no_grandmaster && bound == Duration::max());
+  }
+
   /// By which show time is ahead of UTC.
   std::chrono::seconds utc_offset() const {
     return 1s * unusual_utc_offset.value_or(wire::ptp::TimeProperties{}.utc_offset);

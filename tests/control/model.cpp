@@ -209,7 +209,14 @@ void Model::Node::take_turn() {
   serve_box();
   serve_disk(*agent);
   const bool has_time = now() >= LocalTime{} + kTimeToLock;
-  agent->run(now(), has_time ? std::optional(Timeline{now(), model_.show_time()}) : std::nullopt);
+  const Duration lead = provisional_lead.value_or(0s);
+  if (const Duration by = lead - std::exchange(lead_, lead); by != 0s) {
+    agent->renumber(by);
+    agent->incident_log().note_clock(
+        {.reason = provisional_lead ? timing::Reason::provisional_time : timing::Reason::bound_too_wide});
+  }
+  agent->note_time(provisional_lead.has_value());
+  agent->run(now(), has_time ? std::optional(Timeline{now(), model_.show_time() + lead}) : std::nullopt);
 }
 
 void Model::Node::serve_box() {
@@ -288,13 +295,15 @@ void Model::Node::send(Leg leg, Uid to, Bytes datagram) {
 void Model::Node::prepare(std::span<const media::Route>) {}
 
 media::SampleTime Model::Node::patch(std::span<const media::Route> routes, media::SampleTime from) {
+  const std::int64_t renumbering = media::samples_in(lead_);
+  from = from - renumbering;
   const media::SampleTime unplayed = std::min(model_.stamp() + 1, expected_.value_or(model_.stamp() + 1));
   from = std::max({from, unplayed, patches_.empty() ? from : patches_.back().first});
   Feeds feeds;
   for (const media::Route& route : routes) feeds.push_back(feed_of(route));
   if (feeds != (patches_.empty() ? playing_ : patches_.back().second)) last_switch = from;
   patches_.emplace_back(from, std::move(feeds));
-  return from;
+  return from + renumbering;
 }
 
 LocalTime Model::Node::heard_until() const {

@@ -131,6 +131,7 @@ struct Model::Node final : private Outlet, private Playout {
   PerLeg<bool> cut;
   bool frozen = false;
   bool engine_waits = false;  ///< before an expected patch, as a lane does
+  std::optional<Duration> provisional_lead;  ///< by which its time is ahead, while that is provisional
   KeyStore key_store;
   std::size_t rejected = 0;
   media::SampleTime last_switch;
@@ -180,6 +181,7 @@ struct Model::Node final : private Outlet, private Playout {
   BoxOutlet box_outlet_{*this};
   Uid agent_uid_ = 0;  ///< a node that is added again has another
   Duration powered_at_{};
+  Duration lead_{};
   std::vector<std::pair<Datagram, LocalTime>> inbox_;
   bool opened_ = false;
   std::optional<Transaction> writing_;

@@ -4,6 +4,7 @@
 
 #include "control/table/edit.hpp"
 #include "control/table/settings.hpp"
+#include "control/table/step.hpp"
 
 namespace corvane::control {
 namespace {
@@ -178,6 +179,8 @@ void Receivers::queue_closings(Mirror& mirror, LocalTime now) {
     const proto::Cue* cue = receipt.revocable() ? mirror.table().cue(id) : nullptr;
     if (!receipt.revocable() || (cue && cue->fired() == 0) || mirror.mailbox().is_closing(receipt.request())) continue;
     if (receipt.withdrawn_by() != 0) continue;
+    const std::optional<ShowTime> time = time_.time_despite_slow_reports(now);
+    if (cue && time && has_fired_early(*cue, media::sample_at(*time))) continue;
     proto::Op op;
     op.set_request(receipt.request());
     op.set_digest(receipt.digest());
@@ -275,6 +278,9 @@ void Receivers::hear(Leg leg, Mirror& mirror, Status&& status, std::uint64_t dig
   dispatcher_.pass_on(mirror, link.take_incidents(), now);
   links_.note_status(mirror.device().uid, latest);
   if (!plays_the_same) links_.claim(mirror);
+  // No report tells that the time of a cue which fired early has come.
+  if (mirror.is_live() && std::ranges::any_of(mirror.table().cues(), &proto::Cue::provisional))
+    queue_closings(mirror, now);
 }
 
 void Receivers::hear(Leg leg, Mirror& mirror, const proto::TableReport& report, LocalTime arrived, LocalTime now) {

@@ -11,18 +11,18 @@ namespace corvane::control {
 class ShowTimeEstimator {
  public:
   /// A status is late by its journey, which a stalled switch can make seconds long, so the one that is furthest ahead
-  /// is the best. But a device that is not locked may be on another time, so a locked one always displaces it.
+  /// is the best. But a device that is not locked may be on another time, so a surer one always displaces it.
   void hear(const Status& status, LocalTime arrived) {
     if (!status.time) return;
-    const bool locked = status.health.clock.state == timing::LockState::locked;
-    const bool trusted = locked || !is_locked_ || status.device == device_;
+    const Trust trust = trust_in(status.health.clock);
+    const bool trusted = trust >= trust_ || status.device == device_;
     // One device's reports come in order, so its time has gone back. What was known of the old time is then void.
     const bool has_gone_back = heard_ && status.device == device_ && *status.time < heard_->second;
-    if (has_gone_back) bound_.reset();
-    if (!heard_ || has_gone_back || (locked && !is_locked_) || (trusted && *status.time > *show_time(arrived)) ||
-        arrived - heard_->first > (locked ? 1500ms : 3000ms)) {
+    if (has_gone_back || (heard_ && trust > trust_ && *status.time + kLeastLag < *show_time(arrived))) bound_.reset();
+    if (!heard_ || has_gone_back || trust > trust_ || (trusted && *status.time > *show_time(arrived)) ||
+        arrived - heard_->first > (trust >= trust_ ? 1500ms : 3000ms)) {
       heard_ = {arrived, *status.time};
-      is_locked_ = locked;
+      trust_ = trust;
       device_ = status.device;
     }
   }
@@ -44,9 +44,7 @@ class ShowTimeEstimator {
     bound_ = {asked, latest};
   }
 
-  bool heeds_answer(const Status& status) const {
-    return status.time && (!is_locked_ || status.health.clock.state == timing::LockState::locked);
-  }
+  bool heeds_answer(const Status& status) const { return status.time && trust_in(status.health.clock) >= trust_; }
 
   /// If every report is slow, show_time() is behind by their journey, and this is not. It is ahead by no more than the
   /// quickest journey of a directive, so a change that is due by this time cannot be forestalled any more.
@@ -59,6 +57,16 @@ class ShowTimeEstimator {
   }
 
  private:
+  enum class Trust : std::uint8_t { provisional, apart_from_quorum, with_quorum, locked };
+
+  static Trust trust_in(const timing::ClockStatus& clock) {
+    using enum timing::Reason;
+    if (clock.state == timing::LockState::locked) return Trust::locked;
+    if (clock.is_provisional()) return Trust::provisional;
+    const bool is_apart = clock.reason == no_source || clock.reason == no_majority || clock.reason == no_grandmaster;
+    return is_apart ? Trust::apart_from_quorum : Trust::with_quorum;
+  }
+
   /// The controller's oscillator is within one part in so many of show time.
   static constexpr int kDrift = 10'000;
   /// Less is an ordinary round trip, and more is taken for a step of show time.
@@ -68,7 +76,7 @@ class ShowTimeEstimator {
   std::optional<std::pair<LocalTime, ShowTime>> bound_;  ///< show time was no later than this then
   std::optional<std::pair<LocalTime, ShowTime>> heard_;
   Life device_ = 0;
-  bool is_locked_ = false;  ///< whether that device was
+  Trust trust_ = Trust::provisional;  ///< in that device
 };
 
 }  // namespace corvane::control

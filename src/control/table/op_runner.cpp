@@ -58,6 +58,11 @@ OpRunner::OpRunner(const TableParts& parts, TablePlayer& player, TableWait& wait
 
 LocalTime OpRunner::run(LocalTime now, std::optional<media::SampleTime> sample) {
   inbox_.date_tones(now);
+  if (sample && !is_time_provisional_ && table_.has_rows(Kind::kCue) && rearm_early_cues(table_, *sample)) {
+    changes_.note();
+    prover_.reset();
+    player_.follow_soon();
+  }
   std::deque<proto::Op>& ops = inbox_.ops();
   while (!ops.empty()) {
     const proto::Op& first = ops.front();
@@ -160,6 +165,11 @@ void OpRunner::fire_cues_until(media::SampleTime sample) {
     wait_.before_cue(table_, sample);
     const std::optional<RequestKey> request = fire_next_cue(table_, sample);
     if (!request) return;
+    if (const proto::Cue* fired = table_.cue(*request); fired && fired->scheduled() && is_time_provisional_) {
+      proto::Cue cue = *fired;
+      cue.set_provisional(true);
+      table_.put(cue);
+    }
     changes_.note({.cause = TableCause::fired, .key = *request, .done = true});
     const proto::Receipt* receipt = table_.receipt(*request);
     if (!receipt || receipt->at() > switcher_.last().cues_until.n) player_.follow_soon();

@@ -16,6 +16,8 @@ class OpRunner {
   /// Takes from the inbox all that may run now. Returns when the next may.
   LocalTime run(LocalTime now, std::optional<media::SampleTime> sample);
   void fire_cues_until(media::SampleTime sample);
+  /// Returns whether that is news.
+  bool note_time(bool is_provisional) { return std::exchange(is_time_provisional_, is_provisional) != is_provisional; }
 
  private:
   LocalTime ready_at(const proto::Op& op, LocalTime now, std::optional<media::SampleTime> sample) const;
@@ -33,6 +35,7 @@ class OpRunner {
   const HealthReporter& health_;
   TablePlayer& player_;
   TableWait& wait_;
+  bool is_time_provisional_ = false;
 };
 
 }  // namespace corvane::control

@@ -60,6 +60,8 @@ class RouteClient {
 
   /// Show time has jumped by this much, as when two times meet.
   void renumber(Duration by);
+  /// Before run(), and after renumber().
+  void note_time(bool is_provisional) { stirred_ |= runner_.note_time(is_provisional); }
 
   /// Whether a controller has asked for the meters since the last call.
   bool take_glance() { return std::exchange(glanced_, false); }

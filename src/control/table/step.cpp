@@ -479,6 +479,37 @@ void step(Table& table, const proto::Op& op) {
   table.collect_garbage();
 }
 
+bool has_fired_early(const proto::Cue& cue, media::SampleTime now) {
+  constexpr Duration kTimeDoubt = 1s;
+  return cue.provisional() && cue.at() > now.n + media::samples_in(kTimeDoubt);
+}
+
+bool rearm_early_cues(Table& table, media::SampleTime now) {
+  const auto is_early = [&](const proto::Cue* it) { return has_fired_early(*it, now) && is_revocable(table, *it); };
+  if (std::ranges::none_of(table.cues(), is_early)) return false;
+  table.edit_head().set_version(table.head().version() + 1);
+  const Before before(table);
+  for (const proto::Cue* fired : table.cues()) {
+    if (!is_early(fired)) continue;
+    proto::Cue cue = *fired;
+    cue.clear_fired();
+    cue.clear_provisional();
+    Receipt receipt = *table.receipt(cue.request());
+    receipt.set_result(Receipt::PENDING);
+    receipt.clear_reason();
+    receipt.clear_from();
+    receipt.clear_late();
+    table.put(cue);
+    table.put(receipt);
+  }
+  for (const proto::Cue* cue : table.cues()) {
+    if (cue->fired() > 0) reopen_if_altered(table, *cue);
+  }
+  settle(table, before);
+  table.collect_garbage();
+  return true;
+}
+
 std::optional<RequestKey> fire_next_cue(Table& table, media::SampleTime until) {
   const std::vector<const proto::Cue*> cues = table.cues();
   const bool time_went_back = std::ranges::any_of(cues, [&](const proto::Cue* cue) {

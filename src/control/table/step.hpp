@@ -27,6 +27,11 @@ Result<> check_armed_scenes_stay(const Table& before, const Table& after);
 bool fire_cues(Table& table, media::SampleTime until);
 std::optional<RequestKey> fire_next_cue(Table& table, media::SampleTime until);
 
+/// Whether the cue has fired by a provisional time, and well before its sample by `now`, which is a surer one.
+bool has_fired_early(const proto::Cue& cue, media::SampleTime now);
+/// Takes back those that have, unless they have been closed. True if there were any.
+bool rearm_early_cues(Table& table, media::SampleTime now);
+
 /// Fires the cues for the earliest safe sample, as they will before a later edit of their outputs. For drafts.
 void fire_imminent_cues(Table& table);
 
