@@ -1,8 +1,17 @@
 #include "nodes/shared_disk.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace corvane::nodes {
+namespace {
+
+/// A wait is counted in looks at the disk, so that a node which was itself stalled does not blame that.
+constexpr Duration kBetweenLooks = 1s;
+constexpr int kLeastPatience = 5;
+constexpr char kNoAnswer[] = "its disk has stopped answering";
+
+}  // namespace
 
 void SharedDisk::Part::mount(std::string prefix) {
   prefix_ = std::move(prefix);
@@ -39,6 +48,8 @@ void SharedDisk::commit_next(LocalTime now) {
     if (busy_ || !part->waiting_) continue;
     busy_ = true;
     committer_ = part;
+    looks_ = 0;
+    look_at_ = now + kBetweenLooks;
     committing_ = *part->waiting_;
     disk_.commit(*std::exchange(part->waiting_, std::nullopt), now);
   }
@@ -55,6 +66,7 @@ void SharedDisk::poll(LocalTime now) {
   while (std::optional<platform::DiskEvent> event = disk_.poll(now)) {
     note_trouble(*event);
     if (std::exchange(busy_, false)) {
+      last_looks_ = looks_;
       if (std::holds_alternative<platform::DiskCommitted>(*event)) corvane::apply(committing_, *contents_);
       committing_.clear();
       if (committer_) committer_->events_.push_back(std::move(*event));
@@ -67,8 +79,24 @@ void SharedDisk::poll(LocalTime now) {
       if (part->prefix_) part->mount(*part->prefix_);
     }
   }
+  if (busy_ && now >= look_at_) look(now);
 }
 
-LocalTime SharedDisk::next_poll(LocalTime now) const { return disk_.next_poll(now); }
+/// A write that hangs fails, and so do those that wait behind it. It may yet take effect, but before any later one.
+/// A disk that is only slow gets twice as long as it last took.
+void SharedDisk::look(LocalTime now) {
+  look_at_ = now + kBetweenLooks;
+  if (++looks_ < std::max(kLeastPatience, 2 * (last_looks_ + 1))) return;
+  const platform::DiskEvent failure = platform::DiskFailed{kNoAnswer};
+  note_trouble(failure);
+  if (committer_) std::exchange(committer_, nullptr)->events_.push_back(failure);
+  for (Part* part : {&routes, &settings, &latest_states, &feeds}) {
+    if (std::exchange(part->waiting_, std::nullopt)) part->events_.push_back(failure);
+  }
+}
+
+LocalTime SharedDisk::next_poll(LocalTime now) const {
+  return std::min(disk_.next_poll(now), busy_ ? look_at_ : LocalTime::never());
+}
 
 }  // namespace corvane::nodes

@@ -50,6 +50,7 @@ class SharedDisk {
 
  private:
   void commit_next(LocalTime now);
+  void look(LocalTime now);
   void note_trouble(const platform::DiskEvent& event);
 
   platform::Disk& disk_;
@@ -60,6 +61,9 @@ class SharedDisk {
   bool busy_ = false;
   Transaction committing_;
   Part* committer_ = nullptr;
+  LocalTime look_at_;
+  int looks_ = 0;  ///< for the answer to this commit, and to the last
+  int last_looks_ = 0;
 };
 
 }  // namespace corvane::nodes

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include <fstream>
+#include <future>
 #include <set>
 #include <sstream>
 #include <utility>
@@ -113,6 +114,11 @@ class WatchedKeys final : public control::KeyStore {
     follow(ring());
   }
 
+  ~WatchedKeys() override {
+    const bool has_failed = writing_.valid() && !writing_.get();
+    if (used_ && (must_write_ || has_failed)) std::ignore = write_secret_file(copy_, text_of(*used_));
+  }
+
   std::string reload(control::Generation used) override {
     copy_up_to(used);
     const Result<Keyring> read = read_key_file(file_);
@@ -137,18 +143,31 @@ class WatchedKeys final : public control::KeyStore {
     if (std::exchange(followed_, latest) != latest) replace(latest);
   }
 
-  /// A generation that no box has may still be taken back. A failed write is tried again at the next call.
+  /// A failed write is tried again at a later call.
   void copy_up_to(control::Generation used) {
+    note_used(used);
+    if (writing_.valid() && writing_.wait_for(0s) != std::future_status::ready) return;
+    if (writing_.valid() && !writing_.get()) must_write_ = true;
+    if (!std::exchange(must_write_, false)) return;
+    // The caller's thread also takes mutes, so it never waits for a disk.
+    writing_ = std::async(std::launch::async, write_secret_file, copy_, text_of(used_.value()));
+  }
+
+  /// A generation that no box has may still be taken back.
+  void note_used(control::Generation used) {
     if (copy_.empty() || !ring().find(used)) return;
     Keyring next = ring();
     std::erase_if(next.generations, [&](const KeyGeneration& it) { return it.number > used; });
     if (used_ && is_same_plant(*used_, next) && !follows(next, *used_)) return;
-    if (write_secret_file(copy_, text_of(next))) used_ = std::move(next);
+    used_ = std::move(next);
+    must_write_ = true;
   }
 
   fs::path file_;
   fs::path copy_;
-  std::optional<Keyring> used_;  ///< what `copy_` holds
+  std::optional<Keyring> used_;  ///< what `copy_` holds, or is about to
+  bool must_write_ = false;
+  std::future<Result<>> writing_;
   Keyring followed_ = ring();
 };
 

@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
+
 #include <thread>
 
 #include "worlds/scratch.hpp"
@@ -71,11 +73,12 @@ TEST_F(DeployedKeys, AFileThatHasNotChangedDoesNotUndoARehearsalsChange) {
 TEST_F(DeployedKeys, NoEarlierFileUndoesAChangeThatWasCopiedIn) {
   for (std::size_t step = 1; step < steps.size(); ++step) {
     copy_in(steps[step]);
-    const auto running = start();
     for (const Generations& earlier : std::span(steps).first(step)) {
+      auto running = start();
       copy_in(earlier);
       EXPECT_EQ(running->reload(2), "");
       EXPECT_EQ(running->ring().generations, steps[step]);
+      running.reset();
       EXPECT_EQ(start()->ring().generations, steps[step]);
     }
   }
@@ -83,13 +86,31 @@ TEST_F(DeployedKeys, NoEarlierFileUndoesAChangeThatWasCopiedIn) {
 
 TEST_F(DeployedKeys, AGenerationCanBeReplacedOnlyUntilABoxHasUsedIt) {
   copy_in({first, other_second});
-  const auto running = start();
+  auto running = start();
   copy_in({first, second});
   EXPECT_EQ(running->reload(1), "");
   copy_in({first, other_second});
   EXPECT_NE(running->reload(2).find("another generation 2"), std::string::npos);
   EXPECT_EQ(running->ring().newest(), second);
+  running.reset();
   EXPECT_EQ(start()->ring().newest(), second);
+}
+
+TEST_F(DeployedKeys, TheCopyIsNotWrittenByTheThreadThatTakesMutes) {
+  const auto writes_of_this_thread = [] {
+    std::ifstream counts("/proc/thread-self/io");
+    std::string line;
+    while (std::getline(counts, line) && !line.starts_with("syscw")) continue;
+    return line;
+  };
+  copy_in({first, second});
+  auto running = start();
+  const std::string before = writes_of_this_thread();
+  if (before.empty()) GTEST_SKIP() << "this kernel does not count a thread's writes";
+  running->reload(2);
+  running.reset();
+  EXPECT_EQ(writes_of_this_thread(), before);
+  EXPECT_EQ(read_key_file(folder.path() / "used.key")->generations, (Generations{first, second}));
 }
 
 TEST_F(DeployedKeys, AWhollyNewFileReplacesThem) {
