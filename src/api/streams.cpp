@@ -87,13 +87,33 @@ void answer_with_sdp(const Call& call, std::string sdp) {
   call.responder->respond({200, {{"content-type", "application/sdp"}}, std::move(sdp)});
 }
 
-/// Anyone can announce any name, so a name that two streams claim gives neither.
-void answer_with_announced(const show::Show& show, const Call& call, const Discoveries& found) {
+/// The foreign streams that are routed under that name.
+std::vector<media::Stream> routed_as(const std::string& name, const std::vector<control::ListedDevice>& devices) {
+  std::vector<media::Stream> streams;
+  for (const control::ListedDevice& device : devices) {
+    for (const control::ListedRoute& it : device.routes) {
+      if (it.stream == name && it.route.stream.dialect) streams.push_back(it.route.stream);
+    }
+  }
+  return streams;
+}
+
+/// Anyone can announce any name, so a name that two streams claim gives neither. Those that are `routed` claim it too.
+void answer_with_announced(const show::Show& show, const Call& call, const Discoveries& found,
+                           const std::vector<media::Stream>& routed) {
   const std::string name = call.text("name").substr(0, control::kLongestName);
   const auto name_of = [](const Discoveries::Stream& stream) { return stream.sdp.name; };
   const std::span named(std::ranges::lower_bound(found.streams, name, {}, name_of),
                         std::ranges::upper_bound(found.streams, name, {}, name_of));
-  if (named.size() == 1) return answer_with_sdp(call, wire::write_sdp(named.front().sdp));
+  if (named.size() == 1) {
+    const media::Stream announced = media::foreign_stream(named.front().sdp);
+    const auto is_it = [&](const media::Stream& it) {
+      return media::would_receive(announced.flows, it) || media::would_receive(it.flows, announced);
+    };
+    if (std::ranges::all_of(routed, is_it)) return answer_with_sdp(call, wire::write_sdp(named.front().sdp));
+    return call.refuse(
+        409, fmt::format("one stream is routed as \"{}\", and another is announced; use its own SDP file", name));
+  }
   if (!named.empty()) {
     return call.refuse(409, fmt::format("{} streams are announced as \"{}\"; rename one, or use its own SDP file",
                                         named.size(), name));
@@ -107,8 +127,12 @@ void answer_with_announced(const show::Show& show, const Call& call, const Disco
 void get_sdp(Service& service, const Call& call) {
   const std::optional<StreamId> own = show::find_stream(service.show, call.text("name"));
   if (!own || call.text("announced") == "true") {
-    return service.ask_leader(call, discoveries_of, [&service, call](const Discoveries& found) {
-      answer_with_announced(service.listed, call, found);
+    using Routed = std::vector<media::Stream>;
+    const auto read = [name = call.text("name"), is_announced = call.text("announced") == "true"](ControllerApi& desk) {
+      return std::pair(desk.discoveries(), is_announced ? Routed{} : routed_as(name, desk.devices()));
+    };
+    return service.ask_leader(call, read, [&service, call](const std::pair<Discoveries, Routed>& found) {
+      answer_with_announced(service.listed, call, found.first, found.second);
     });
   }
   service.ask_leader(

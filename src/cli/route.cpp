@@ -101,8 +101,9 @@ Result<Exit> send_edit(EditArguments& arguments) {
   if (!edit) return tl::unexpected(edit.error());
   if (arguments.announced) (*edit)["sap"] = true;
   if (arguments.announced || !arguments.sdp_file.empty()) {
-    const auto sdp = arguments.announced ? arguments.client.fetch_for_change(sdp_path((*edit)["stream"]))
-                                         : read_sdp_file(arguments.sdp_file, rewritten);
+    const auto sdp = arguments.announced
+                         ? arguments.client.fetch_for_change(sdp_path((*edit)["stream"]) + "?announced=true")
+                         : read_sdp_file(arguments.sdp_file, rewritten);
     if (!sdp) return arguments.client.give_up(sdp.error());
     if (!sdp->empty()) (*edit)["sdp"] = *sdp;
   }

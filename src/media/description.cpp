@@ -7,6 +7,7 @@
 #include "media/packetiser.hpp"
 #include "wire/address_text.hpp"
 #include "wire/sap.hpp"
+#include "wire/stream_group.hpp"
 
 namespace corvane::media {
 namespace {
@@ -151,6 +152,15 @@ Result<> check_foreign(const Stream& stream) {
   for (const Leg leg : kLegs) {
     if (!stream.flows[leg].exists()) continue;
     if (Result<> sound = check_flow(stream.flows[leg]); !sound) return sound;
+  }
+  return {};
+}
+
+Result<> check_ports(const Stream& stream) {
+  for (const Leg leg : kLegs) {
+    const wire::Endpoint group = stream.flows[leg].group;
+    if (group.address.is_multicast() && !wire::is_stream(group))
+      return fail("port {} carries the plant's own control or timing; send to one such as 5004", group.port);
   }
   return {};
 }

@@ -37,6 +37,9 @@ std::optional<std::uint32_t> announced_offset(const Stream& stream, Bytes packet
 /// Whether it has a leg, and no group or port that is kept for something else.
 Result<> check_foreign(const Stream& stream);
 
+/// Whether a device's media lanes would be given its packets. What has been stored must open without this.
+Result<> check_ports(const Stream& stream);
+
 bool shares_a_group(const Stream& foreign, const Stream& own);
 
 /// Whether each of `flows` would receive a leg of `own`.

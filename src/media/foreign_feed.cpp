@@ -56,7 +56,9 @@ Result<std::string> feed_sdp(std::string_view text) {
     wire::Sdp sdp{.name = given.name, .media = {given.media.format, given.media.payload_type}, .paths = given.paths};
     std::ranges::copy_if(given.extensions, std::back_inserter(sdp.extensions), declares_renumbering);
     std::string written = wire::write_sdp(sdp);
-    return feed_source(written).map([&](const FeedSource&) { return std::move(written); });
+    return feed_source(written).and_then([](const FeedSource& it) { return check_ports(it.stream); }).map([&] {
+      return std::move(written);
+    });
   });
 }
 

@@ -3,6 +3,7 @@
 #include <set>
 #include <span>
 
+#include "control/plant.hpp"
 #include "media/description.hpp"
 #include "show/labels.hpp"
 #include "show/names.hpp"
@@ -31,6 +32,9 @@ tl::unexpected<Error> unknown(std::string_view noun, const std::string& name, co
   return fail("the show has no {} called \"{}\"; {}", noun, name, show::suggestion(name, names));
 }
 
+/// How a sheet names a foreign stream whose name another stream has too.
+std::string full_name(const std::string& name, StreamId foreign) { return fmt::format("{} #{:08x}", name, foreign); }
+
 class Importer {
  public:
   Importer(const show::Show& show, const Snapshot& live, const control::Discoveries& announced)
@@ -40,6 +44,9 @@ class Importer {
       if (stream->feed) taken_in_.emplace(name, stream->feed->source().stream);
     }
     for (const Edit& route : live.routes) {
+      if (route.foreign)
+        by_full_name_[full_name(route.stream, control::foreign_source(route.stream, *route.foreign).stream.id)] =
+            &route;
       if (route.foreign && sources_.emplace(route.stream, *route.foreign).first->second != *route.foreign)
         ambiguous_.insert(route.stream);
       for (int each = 0; route.verb == Verb::add && each < route.channels; ++each)
@@ -59,10 +66,14 @@ class Importer {
       return unknown("receiver", row.receiver, live_.outputs);
     if (row.output >= receiver->second.size())
       return fail("{} has no output {}: it has {}", row.receiver, row.output + 1, receiver->second.size());
+    const auto named = by_full_name_.find(row.stream);
+    const Edit* meant = named == by_full_name_.end() ? nullptr : named->second;
+    const bool means_the_same = meant_.try_emplace({row.receiver, row.output}, meant).first->second == meant;
+    if (meant) row.stream = meant->stream;
     if (Result<> sound = check_source(row); !sound) return sound;
     row.channel = row.channel.value_or(0);
     const auto [first, is_new] = rows_.try_emplace({row.receiver, row.output}, row, number);
-    if (!is_new && first->second.first != row)
+    if (!is_new && (first->second.first != row || !means_the_same))
       return fail("output {} of {} is in row {} too; keep one", row.output + 1, row.receiver, first->second.second);
     return check_lock(row).and_then([&] { return take_labels(row, number); });
   }
@@ -113,18 +124,27 @@ class Importer {
     return found == routes_.end() ? nullptr : found->second;
   }
 
-  bool keeps_its_stream(const SheetRow& row) const { return live_route(row) && live_route(row)->stream == row.stream; }
+  /// A route of the stream that the row gives by its full name. Null if it does not.
+  const Edit* meant_by(const SheetRow& row) const {
+    const auto found = meant_.find({row.receiver, row.output});
+    return found == meant_.end() ? nullptr : found->second;
+  }
+
+  bool keeps_its_stream(const SheetRow& row) const {
+    const Edit* route = live_route(row);
+    return route && route->stream == row.stream && (!meant_by(row) || meant_by(row)->foreign == route->foreign);
+  }
 
   /// Foreign streams may share a name, and a row that keeps the name keeps the stream.
   const media::Stream& source_of(const SheetRow& row) const {
-    const Edit* route = keeps_its_stream(row) ? live_route(row) : nullptr;
+    const Edit* route = keeps_its_stream(row) ? live_route(row) : meant_by(row);
     return route && route->foreign ? *route->foreign : sources_.at(row.stream);
   }
 
   Result<> check_source(const SheetRow& row) const {
     if (row.stream.empty()) return {};
     if (!sources_.contains(row.stream)) return unknown("stream", row.stream, sources_);
-    if (ambiguous_.contains(row.stream) && !keeps_its_stream(row))
+    if (ambiguous_.contains(row.stream) && !keeps_its_stream(row) && !meant_by(row))
       return fail("two foreign streams are called \"{}\"; patch this output with `corvane route add --sdp`",
                   row.stream);
     const media::Stream& source = source_of(row);
@@ -147,7 +167,8 @@ class Importer {
 
   bool plays_already(const SheetRow& row) const {
     const Channel& source = feeds_.at({row.receiver, row.output}).source;
-    return source.stream == row.stream && source.index == row.channel.value_or(0);
+    return source.stream == row.stream && source.index == row.channel.value_or(0) &&
+           (!meant_by(row) || keeps_its_stream(row));
   }
 
   bool changes_nothing(const SheetRow& row) const {
@@ -210,7 +231,7 @@ class Importer {
               row.channel.value_or(0),
               1,
               row.delay_samples};
-    if (!row.stream.empty() && !streams_.contains(row.stream)) edit.foreign = source_of(row);
+    if (meant_by(row) || (!row.stream.empty() && !streams_.contains(row.stream))) edit.foreign = source_of(row);
     if (!edits.empty() && !(plays_already(row) && live_route(row) && live_route(row)->output == row.output)) {
       Edit next = edits.back();
       const std::uint16_t width = std::exchange(next.channels, 1).value();
@@ -239,6 +260,8 @@ class Importer {
   std::map<std::string, media::Stream> sources_;  ///< the foreign ones too
   std::set<std::string> ambiguous_;
   std::map<std::string_view, media::Stream> taken_in_;  ///< the feeds, by the streams that carry them
+  std::map<std::string, const Edit*> by_full_name_;
+  std::map<OutputName, const Edit*> meant_;
   std::map<OutputName, const Edit*> routes_;
   std::vector<CarriedLabel> carried_;
   // These two keep the number of each one's row.
@@ -251,14 +274,19 @@ class Importer {
 std::vector<SheetRow> rows_of(const show::Show& show, const Snapshot& live, bool every_output) {
   OutputFeeds feeds = feeds_in(live);
   const auto streams = by_name(show.streams);
+  std::map<std::string, std::set<StreamId>> bearers;
+  for (const auto& [output, feed] : feeds) {
+    for (const Channel* each : {&feed.source, &feed.backup}) bearers[each->stream].insert(each->foreign);
+  }
   std::vector<SheetRow> rows;
   for (const show::Node& node : show.nodes) {
     for (media::OutputId output = 0; output < node.outputs && !node.removed; ++output) {
       const auto& [source, backup, delay] = feeds[{node.name, output}];
       SheetRow row{node.name, output, source.stream, {}, label_at(node.labels, output), delay};
       if (!source.stream.empty()) row.channel = source.index;
-      if (streams.contains(source.stream))
-        row.channel_label = label_at(streams.at(source.stream)->labels, source.index);
+      if (source.foreign != 0 && (bearers[source.stream].size() > 1 || streams.contains(source.stream)))
+        row.stream = full_name(source.stream, source.foreign);
+      if (streams.contains(row.stream)) row.channel_label = label_at(streams.at(source.stream)->labels, source.index);
       if (every_output || row.channel || row.label != "") rows.push_back(std::move(row));
     }
   }

@@ -413,6 +413,29 @@ def test_a_bad_sdp_or_sap_gets_a_clear_error_and_changes_nothing(hall):
     assert_played(hall.pace, plant.heard()[:, :2], noise, seconds=1)
 
 
+def test_a_name_that_one_stream_is_routed_under_and_another_announces_gives_neither(hall):
+    write_noise(hall.folder / "music.wav")
+    plant = Plant(hall)
+    plant.start()
+    announced = sdp_by_hand("audio", "L24/48000/2", "239.69.0.9")
+    plant.guest.run(sys.executable, "-c", VANDAL, announced, check=True)
+    plant.await_streams(lambda listed: len(listed["streams"]) == 2)
+    for group, said in ("239.69.0.9", "c=IN IP4 239.69.0.9"), ("239.69.0.8", "another is announced"):
+        file = as_file(announced.replace("239.69.0.9", group), hall.folder / "guest.sdp")
+        plant.ask("route", "add", "guest", "amp:1", "--sdp", file, "--wait", "1")
+        done = plant.ask("stream", "sdp", "guest")
+        assert said in done.stdout + done.stderr
+
+
+def test_a_feed_to_a_port_of_the_plants_own_is_refused(hall):
+    write_noise(hall.folder / "music.wav")
+    plant = Plant(hall)
+    plant.start()
+    file = as_file(sdp_by_hand("audio", "L24/48000/2", "239.69.0.9").replace("5004", "5320"), hall.folder / "dj.sdp")
+    done = plant.ask("stream", "add", "dj", "--from", "amp", "--sdp", file)
+    assert done.returncode != 0 and "the plant's own control or timing" in done.stdout + done.stderr, done.stdout + done.stderr
+
+
 def test_the_alarm_for_a_cut_cable_counts_a_foreign_route_with_one_leg(hall):
     write_noise(hall.folder / "music.wav", width=2)
     plant = Plant(hall)

@@ -57,6 +57,10 @@ TEST_F(ForeignRoutes, AreRefusedAShowsNameOrAReservedPort) {
   reserved.foreign->flows.blue.group.port = 319;
   EXPECT_THAT(ask(named).reason, HasSubstr("that the show does not use"));
   EXPECT_THAT(ask(reserved).reason, HasSubstr("is not for media"));
+  for (const std::uint16_t port : {5320, 5321}) {
+    reserved.foreign->flows.blue.group.port = port;
+    EXPECT_THAT(ask(reserved).reason, HasSubstr("the plant's own control or timing"));
+  }
   EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
 }
 

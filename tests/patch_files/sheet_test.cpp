@@ -175,6 +175,26 @@ TEST_F(Importing, PatchesARowThatSeemsToBeSoAlreadyAndTouchesNoLock) {
   EXPECT_TRUE(patch.settings.empty());
 }
 
+TEST_F(Importing, NeverTakesAnExportedForeignStreamForAnotherOfItsName) {
+  for (const media::OutputId output : {2, 3}) {
+    const media::Stream stream{.dialect = {{static_cast<std::uint8_t>(96 + output)}}};
+    live.routes.push_back({control::Verb::add, "amp", output, "dj", 0, 1, 0, stream});
+  }
+  const std::vector<SheetRow> rows = rows_of(show, live, true);
+  const auto row_of = [&](int output, int exported) {
+    const auto is_it = [&](const SheetRow& it) { return it.receiver == "amp" && it.output == exported - 1; };
+    return fmt::format("amp,{},{},1", output, std::ranges::find_if(rows, is_it)->stream);
+  };
+  EXPECT_TRUE(import_rows(row_of(3, 3) + "\n" + row_of(4, 4)).value().changes.empty());
+  const control::Edit crossed = import_rows(row_of(3, 4)).value().patch.edits.at(0);
+  EXPECT_EQ(crossed.stream, "dj");
+  EXPECT_EQ(crossed.foreign, live.routes.back().foreign);
+
+  live.routes.pop_back();
+  EXPECT_TRUE(import_rows(row_of(3, 3)).value().changes.empty());
+  EXPECT_THAT(mistake_of(import_rows(row_of(4, 4))), HasSubstr("row 2: the show has no stream"));
+}
+
 TEST_F(Importing, TellsApartForeignStreamsOfOneName) {
   for (const media::OutputId output : {2, 3}) {
     const media::Stream stream{.dialect = {{static_cast<std::uint8_t>(96 + output)}}};

@@ -151,6 +151,7 @@ media::Stream choose_stream(const show::Show& show, const show::Node& device, co
   stream.id = 0;
   stream.flows = flows;
   if (const Result<> sound = media::check_foreign(stream); !sound) throw BadRequest{sound.error().message};
+  if (const Result<> open = media::check_ports(stream); !open) throw BadRequest{open.error().message};
   for (const show::Stream& own : show.streams) {
     if (own.removed || !media::shares_a_group(stream, own.media)) continue;
     require(!names_a_source(flows) || !file["data"].is_null(),

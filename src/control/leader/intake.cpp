@@ -182,6 +182,8 @@ Checked<const Source*> Intake::stream_of(const Edit& edit, bool restores) const 
   if (const auto sound = media::check_foreign(*edit.foreign); !sound) {
     return reject(Refusal::invalid, "{}", sound.error().message);
   }
+  if (const auto open = media::check_ports(*edit.foreign); !open && !restores)
+    return reject(Refusal::invalid, "{}", open.error().message);
   for (const Plant::Stream& own : plant.streams) {
     const auto& [name, stream] = own.source;
     if (own.removed || !shares_a_group(*edit.foreign, stream)) continue;

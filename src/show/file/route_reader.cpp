@@ -98,6 +98,7 @@ Stream read_foreign(Table& block, std::string_view key, const Value& text, const
     block.reject("give a foreign stream a name of 1 to {} plain characters", control::kLongestName);
   stream.media = control::foreign_source(stream.name, media::foreign_stream(*sdp)).stream;
   if (const Result<> sound = media::check_foreign(stream.media); !sound) text.reject("{}", sound.error().message);
+  if (const Result<> open = media::check_ports(stream.media); !open) text.reject("{}", open.error().message);
   WorkLimit::count(show.streams.size() * WorkLimit::kStepsPerByte, block);
   for (const Stream& own : show.streams) {
     if (own.name != stream.name && !media::shares_a_group(stream.media, own.media)) continue;

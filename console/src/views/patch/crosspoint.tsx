@@ -77,7 +77,7 @@ function NewRoute({ ends, routes, changes }: { ends: Ends; routes: Route[]; chan
     const announced = () =>
       sdpOf(stream.name)
         .then((sdp) => adding({ sdp, sap: true }))
-        .catch(() => "no one stream is announced under that name");
+        .catch(() => "no one stream is announced under that name, or it is not the one that is routed");
     const source = stream.sender ? adding() : { rest: announced() };
     changes.send({ label, path: "/routes", touches: [feed], ...source });
   };
