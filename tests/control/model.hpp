@@ -130,7 +130,7 @@ struct Model::Node final : private Outlet, private Playout {
   Storage& disk;
   PerLeg<bool> cut;
   bool frozen = false;
-  bool engine_waits = false;  ///< before an expected patch, as a lane does
+  bool engine_waits = false;                 ///< before an expected patch, as a lane does
   std::optional<Duration> provisional_lead;  ///< by which its time is ahead, while that is provisional
   KeyStore key_store;
   std::size_t rejected = 0;
