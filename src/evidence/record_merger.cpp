@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "timing/limits.hpp"
+
 namespace corvane::evidence {
 namespace {
 
@@ -40,6 +42,7 @@ void RecordMerger::release(Sink& sink, bool all) {
     if (thread->waiting() == 0 || (first_time(*thread) > until && !is_full())) break;
     Record record = thread->held[thread->released++];  // the sink may write to the inputs
     const std::ptrdiff_t number = thread - threads_.begin();
+    if (number > 0 && claims_lock_) lapse_lock(record.at, sink);
     if (number == 2 && (std::holds_alternative<Played>(record.fact) || std::holds_alternative<Shown>(record.fact))) {
       played_by_standby_.push_back(record);
     } else if (!is_progress_mark(record)) {
@@ -54,7 +57,17 @@ void RecordMerger::release(Sink& sink, bool all) {
   if (all) pass_on_standbys(sink);
 }
 
+// Control records the lapse itself when it wakes. But the lanes' records may have gone ahead by then, or it may never.
+void RecordMerger::lapse_lock(TrueTime now, Sink& sink) {
+  const Thread& control = threads_.front();
+  if (control.waiting() > 0 || control.reached >= now - timing::kLeaderTimeout) return;
+  Record lapse{control.reached + timing::kLeaderTimeout, timing::ClockStatus{.reason = timing::Reason::no_source}};
+  pass_on(lapse, sink);
+}
+
 void RecordMerger::pass_on(Record& record, Sink& sink) {
+  if (const auto* status = std::get_if<timing::ClockStatus>(&record.fact))
+    claims_lock_ = status->state != timing::LockState::unlocked;
   // At another date, a reading would say that the clock had jumped.
   const bool is_reading =
       std::holds_alternative<ClockReading>(record.fact) || std::holds_alternative<SampleClockReading>(record.fact);

@@ -44,12 +44,14 @@ class RecordMerger {
     TrueTime reached = TrueTime::never();
   };
 
+  void lapse_lock(TrueTime now, Sink& sink);
   void pass_on(Record& record, Sink& sink);
   void pass_on_standbys(Sink& sink);
 
   std::vector<Thread> threads_;
   std::vector<Record> played_by_standby_;
   TrueTime released_;
+  bool claims_lock_ = false;  ///< or holdover, by the last status
 };
 
 }  // namespace corvane::evidence

@@ -40,7 +40,8 @@ Link::Link(const Settings& settings, const PortSettings& port)
       show_noise_(noise_of(settings, port)),
       show_filter_(settings.profile.filter),
       drift_ppb_(settings.profile.drift_ppb),
-      calibration_(nanoseconds(port.calibration)),
+      declared_calibration_(nanoseconds(port.calibration)),
+      calibration_(declared_calibration_),
       classifier_(show_noise_, port.switches_between, show_filter_, drift_ppb_),
       estimator_(classifier_, settings.profile) {
   choose_filter();
@@ -79,17 +80,38 @@ void Link::take_cabling(const PortSettings& port, ClockIdentity neighbour) {
   });
   is_listed_ = cabling != port.cabling.end();
   // No cable accounts for any of the way to a clock that the show does not place there, such as one of another version.
-  facts_.cabled = port.cabling.empty() ? std::nullopt : std::optional(is_listed_ ? *cabling : Cabling{});
-  set_calibration(nanoseconds(port.calibration + (is_listed_ ? cabling->further_calibration : 0ns)));
+  declare_cable(port.cabling.empty() ? std::nullopt : std::optional(is_listed_ ? *cabling : Cabling{}),
+                port.calibration + (is_listed_ ? cabling->further_calibration : 0ns));
 }
 
 void Link::take_far_ends_cabling(const CablingAnswer& answer) {
   if (is_listed_) return;
-  facts_.cabled = Cabling{.round_trip = answer.round_trip};
-  set_calibration(nanoseconds(answer.calibration));
+  declare_cable(Cabling{.round_trip = answer.round_trip}, answer.calibration);
 }
 
-void Link::set_calibration(double calibration) {
+void Link::declare_cable(std::optional<Cabling> cabling, Duration calibration) {
+  declared_cabling_ = cabling;
+  declared_calibration_ = nanoseconds(calibration);
+  lacks_cable_ &= calibration != 0ns;
+  use_cable();
+}
+
+/// No asymmetry is more than its round trip. A link that is shorter than that is not the show's cable, as on a server.
+void Link::look_for_cable(const Exchange& exchange) {
+  if (declared_calibration_ == 0) return;
+  const LinkSample sample = sample_of(exchange);
+  const double latest = sample.round_trip + (estimator_.has_started() ? sample.slack : 0);
+  const double usual = estimator_.has_started() ? classifier_.delay().lately() : latest;
+  const double shortest_possible = std::abs(declared_calibration_) - 4 * classifier_.stamp_error();
+  // One exchange that is late, or has a bad stamp, changes nothing.
+  if ((latest < shortest_possible) == (usual < shortest_possible)) lacks_cable_ = usual < shortest_possible;
+  use_cable();
+}
+
+/// Nothing is known of a cable that is not the show's, so all of its round trip is unexplained.
+void Link::use_cable() {
+  facts_.cabled = lacks_cable_ ? Cabling{} : declared_cabling_;
+  const double calibration = lacks_cable_ ? 0 : declared_calibration_;
   if (calibration == calibration_) return;
   // Every offset moves by half the change. Moving the origin instead leaves the model as good as it was.
   origin_ += std::llround((calibration - calibration_) / 2);
@@ -217,6 +239,7 @@ void Link::add(const Exchange& exchange) {
     estimator_.reset_origin(exchange.we_received);
     agreeing_ = {};
   }
+  look_for_cable(exchange);
   const LinkSample sample = sample_of(exchange);
   agreeing_.add({sample.at, sample.offset, sample.outward.ahead - sample.inward.ahead},
                 4 * classifier_.declared_error() + kAgreeingNs);

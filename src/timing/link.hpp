@@ -49,6 +49,9 @@ class Link {
   /// True if the last such Sync was beyond the model's bound. Only an exchange can tell a small step from a queue.
   bool is_contradicted() const { return estimator_.is_contradicted(); }
 
+  /// No exchange can be made to tell which, so the bound must cover a step.
+  void admit_contradiction() { estimator_.admit_contradiction(); }
+
   /// Takes the exchange that was made to tell which. It can widen the bound, but never moves the model.
   void check(const Exchange& exchange);
 
@@ -153,7 +156,9 @@ class Link {
  private:
   LinkErrorBudget budget() const { return {facts_, classifier_, estimator_}; }
   void take_cabling(const PortSettings& port, ClockIdentity neighbour);
-  void set_calibration(double calibration);
+  void declare_cable(std::optional<Cabling> cabling, Duration calibration);
+  void look_for_cable(const Exchange& exchange);
+  void use_cable();
   void choose_filter();
   void declare_noise();
   void forget_delay(std::uint16_t acceptances);
@@ -168,7 +173,10 @@ class Link {
   Duration show_noise_;
   FilterKind show_filter_;  ///< the filter that the show asks for
   double drift_ppb_;
-  double calibration_;
+  std::optional<Cabling> declared_cabling_;
+  double declared_calibration_;
+  bool lacks_cable_ = false;  ///< the round trip is too short for the declared one
+  double calibration_;        ///< in use
   std::int64_t origin_ = 0;  ///< the first offset, so that the rest fit a double
   ExchangeClassifier classifier_;
   LinkEstimator estimator_;

@@ -93,8 +93,8 @@ void LinkEstimator::check(LocalTime at, double offset) {
   const double error = apart + classifier_.stamp_error();
   const double allowed = error_at(at);
   // One Sync that contradicts the bound may have waited in a queue. Two in a row may be heat beyond what is declared.
-  const bool contradicted_before = std::exchange(is_contradicted_, apart > allowed);
-  contradiction_ = is_contradicted_ && contradicted_before ? error : 0;
+  const bool contradicted_before = std::exchange(suspected_, apart > allowed ? error : 0) > 0;
+  contradiction_ = contradicted_before ? suspected_ : 0;
   if (doubt_ + error + drift({}, drift_ppb_) >= allowed) return;
   // Heat that has moved the offset has changed the rate too. The bound counts five deviations.
   const double coasted = seconds(at - fit().at);
@@ -104,7 +104,7 @@ void LinkEstimator::check(LocalTime at, double offset) {
 void LinkEstimator::confirm_contradiction(const LinkSample& sample) {
   const double apart = std::abs(residual(sample));
   const double explained = std::abs(sample.round_trip - delay().least()) / 2 + sample.slack;
-  if (is_contradicted_ && apart - explained > error_at(sample.at))
+  if (is_contradicted() && apart - explained > error_at(sample.at))
     contradiction_ = std::max(contradiction_, apart + explained + classifier_.stamp_error());
 }
 

@@ -30,10 +30,13 @@ class LinkEstimator {
   /// Holds the model against an offset that one direction alone gives. That never moves the model, since a delay would
   /// pass for heat. But the model is no further out than the two are apart, so its bound need not grow.
   void check(LocalTime at, double offset);
-  bool is_contradicted() const { return is_contradicted_; }
+  bool is_contradicted() const { return suspected_ > 0; }
 
   /// Admits at once what check() found, if no delay or bad stamp in this exchange can explain it.
   void confirm_contradiction(const LinkSample& sample);
+
+  /// Admits it without an exchange.
+  void admit_contradiction() { contradiction_ = std::max(contradiction_, suspected_); }
 
   void add_doubt(double ns) { doubt_ += ns; }
 
@@ -91,8 +94,8 @@ class LinkEstimator {
     double rate_variance = 0;
   };
   std::optional<Check> check_;
-  bool is_contradicted_ = false;  ///< by the last check()
-  double contradiction_ = 0;      ///< how far out the model may be, if two checks agree that it is beyond its bound
+  double suspected_ = 0;  ///< how far out the model is by the last check(), if that is beyond its bound
+  double contradiction_ = 0;      ///< how far out the model may be, if that has been confirmed or cannot be
 
   /// A longer round trip that holds still, and what it did to the offset as it came.
   struct Detour {

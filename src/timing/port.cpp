@@ -308,6 +308,7 @@ News Port::take_stock_sync(LocalTime now) {
   const bool checks = !is_far_out && from.link().is_contradicted() &&
                       take_turn(master_.check_due, kRequestsPerEarlyOne * from.request_interval(), now);
   if (checks) master_.checked_sync = sync.we_received;
+  if (!checks) from.link().admit_contradiction();
   return {.from = &from, .exchange = true, .sync = checks};
 }
 
@@ -358,10 +359,15 @@ void Port::set_stamp_quality(const StampQuality& quality) {
   for (const auto& neighbour : neighbours_) neighbour->link().set_own_stamps(quality);
 }
 
-void Port::review_fault(bool needs_a_leader, LocalTime now) {
+void Port::review_fault(bool needs_a_leader, bool has_grandmaster, LocalTime now) {
   const Neighbour* master = master_.neighbour;
   const bool is_ignored = master && master->is_stock() && master->leaves_requests_unanswered();
-  fault_watch_.update({has_carrier(), is_answered(now), is_ignored, needs_a_leader}, now);
+  const auto hears = [&](const auto& is_such) {
+    return std::ranges::any_of(neighbours_, [&](const auto& it) { return it->speaks(now) && is_such(it->claim().reign); });
+  };
+  const bool lacks_grandmaster = has_grandmaster && hears([](const LeaderTerm& it) { return it.is_led_by_default(); }) &&
+                                 !hears([](const LeaderTerm& it) { return it.office == LeaderKind::grandmaster; });
+  fault_watch_.update({has_carrier(), is_answered(now), is_ignored, needs_a_leader, lacks_grandmaster}, now);
 }
 
 bool Port::decide_state(LocalTime now) {

@@ -48,7 +48,7 @@ class Port {
   void overhear(const wire::ptp::Message& announce, LocalTime arrived) {
     fault_watch_.note_ignored({PortFaultKind::other_domain, announce.domain}, announce.log_interval, arrived);
   }
-  void review_fault(bool needs_a_leader, LocalTime now);
+  void review_fault(bool needs_a_leader, bool has_grandmaster, LocalTime now);
   const PortFault& fault() const { return fault_watch_.fault(); }
 
   /// Whether this clock leads, or follows `source` with a time that is good enough to relay.

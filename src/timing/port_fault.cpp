@@ -22,6 +22,8 @@ std::string cause_of(const PortFault& fault, std::uint8_t own_domain) {
       return "the PTP master answers no Delay_Req, so it probably uses peer delay (P2P)";
     case PortFaultKind::no_profile:
       return "another maker's PTP leader is heard, but the show's own election follows none";
+    case PortFaultKind::no_grandmaster:
+      return "the clock that is heard there has no grandmaster behind it";
     default:
       return "no other clock answers";
   }
@@ -38,6 +40,8 @@ std::string advice_on(const PortFault& fault) {
              "towards it.";
     case PortFaultKind::no_profile:
       return "To follow that leader, or to take time through boundary clocks, name its `ptp_profile` in the show.";
+    case PortFaultKind::no_grandmaster:
+      return "Check the grandmaster's cable to that network, and that its switches pass PTP on.";
     default:
       return "Check that the switches pass PTP, with `corvane network-test`, and read the node's log.";
   }
@@ -50,6 +54,7 @@ void PortFaultWatch::note_ignored(const PortFault& why, std::int8_t log_interval
 }
 
 PortFault PortFaultWatch::explain(const Evidence& evidence, LocalTime now) const {
+  if (evidence.has_carrier && evidence.lacks_grandmaster) return {PortFaultKind::no_grandmaster};
   if (!evidence.has_carrier || (evidence.is_answered && !evidence.needs_a_leader)) return {};
   if (evidence.is_ignored_by_stock_master) return {PortFaultKind::no_delay_resp};
   if (now < ignored_until_) return ignored_;

@@ -15,6 +15,7 @@ enum class PortFaultKind : std::uint8_t {
   other_domain,   ///< a leader is heard, in another PTP domain
   no_delay_resp,  ///< a stock master sends Syncs and answers no Delay_Req, as with peer delay
   no_profile,     ///< a stock leader is heard, and the show's election follows none
+  no_grandmaster,  ///< a stock clock leads by default there, while this clock has a grandmaster
 };
 
 struct PortFault {
@@ -39,6 +40,7 @@ class PortFaultWatch {
     bool is_answered = false;
     bool is_ignored_by_stock_master = false;
     bool needs_a_leader = false;  ///< the clock has no grandmaster, and one that it passes over might do
+    bool lacks_grandmaster = false;
   };
   void update(const Evidence& evidence, LocalTime now);
 

@@ -410,7 +410,8 @@ void PtpClock::review_seats(LocalTime now) {
 /// In the show's own election, a clock that has had a time does not miss other makers' leaders.
 void PtpClock::review_faults(LocalTime now) {
   const bool needs_a_leader = votes_outside_ptp() ? status().grandmaster == 0 : !has_time();
-  for (Port& port : ports_) port.review_fault(needs_a_leader, now);
+  const bool has_grandmaster = election_.claim().reign.office == LeaderKind::grandmaster;
+  for (Port& port : ports_) port.review_fault(needs_a_leader, has_grandmaster, now);
 }
 
 bool PtpClock::take_pulse(LocalTime now) {

@@ -76,7 +76,7 @@ bool Seats::may_vote() const {
   const bool is_first_box = settings_.replacement == 0 || !awaits_replacement();
   if (!has_held_seat()) return is_first_box && !may_be_a_copy_;
   const Seat& own = table_.seats[*settings_.voter];
-  if (own.generation == 0) return is_first_box;
+  if (own.generation == 0) return is_first_box && !awaits_controller();
   return own.holder == serial_ && own.settled;
 }
 
@@ -106,7 +106,7 @@ void Seats::review_own_seat(const Evidence& evidence, LocalTime now) {
   if (own.generation > 0 && own.holder == serial_) {
     keep(own, evidence, now);
   } else if (own.generation == 0 && (settings_.replacement == 0 || !awaits_replacement())) {
-    if (evidence.has_time) own = {1, serial_, true, evidence.away};
+    if (evidence.has_time && !awaits_controller()) own = {1, serial_, true, evidence.away};
   } else if (!evidence.replaced) {
     request(own, evidence, now);
   }

@@ -78,6 +78,9 @@ class Seats {
     return settings_.voter && *settings_.voter < kMostHeldSeats && deciding_seats(settings_) <= kMostHeldSeats;
   }
   bool awaits_replacement() const { return settings_.replacement != completed_replacement_; }
+  /// A box with only a file may be one of two with its name, and a controller gives the place to only one. So once
+  /// votes can give a lock, such a box takes no seat that is empty.
+  bool awaits_controller() const { return settings_.is_from_file && !settings_.is_catching_up && table_.confirmed; }
   bool is_widely_known(const Seat& own) const;
   bool has_been_widely_known(const Seat& own, LocalTime now);
   void review_own_seat(const Evidence& evidence, LocalTime now);

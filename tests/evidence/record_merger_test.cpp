@@ -36,6 +36,22 @@ TEST(RecordMerger, HoldsARecordUntilAStalledThreadHasPassedItsTime) {
   EXPECT_THAT(dates.all, ElementsAre(5, 15, 20, 40, 50));
 }
 
+TEST(RecordMerger, EndsTheLockOfAStarvedControlThreadBeforeTheLanesRecordsGoAhead) {
+  struct Statuses final : Sink {
+    void write(const Record& record) override {
+      if (const auto* status = std::get_if<timing::ClockStatus>(&record.fact)) all.emplace_back(record.at, status->state);
+    }
+    std::vector<std::pair<TrueTime, timing::LockState>> all;
+  } statuses;
+  RecordMerger merger(2);
+  merger.input(0).write({TrueTime{} + 1s, timing::ClockStatus{.state = timing::LockState::locked}});
+  for (TrueTime at = TrueTime{} + 1s; !merger.is_full(); at += 5us) merger.input(1).write({at, Captured{}});
+  for (TrueTime at = TrueTime{} + 7s; at < TrueTime{} + 8s; at += 5us) merger.input(1).write({at, Captured{}});
+  merger.release(statuses);
+  EXPECT_THAT(statuses.all, ElementsAre(std::pair(TrueTime{} + 1s, timing::LockState::locked),
+                                        std::pair(TrueTime{} + 1440ms, timing::LockState::unlocked)));
+}
+
 TEST(RecordMerger, WaitsAgainForAThreadThatWasIdleOnceItSaysThatItIsBusy) {
   RecordMerger merger(3);
   Dates dates;

@@ -61,6 +61,21 @@ TEST(Link, LearnsOffsetAndRate) {
   EXPECT_LT(cable.bound(), 100);
 }
 
+TEST(Link, TakesNoCalibrationThatItsRoundTripIsTooShortFor) {
+  for (const Duration calibration : {400ns, -400ns, 6000ns, -6000ns}) {
+    for (const Duration one_way : {0ns, 50ns}) {
+      Cable cable(calibration);
+      cable.inward = cable.outward = one_way;
+      cable.turn = 100us;
+      for (int each = 0; each < 100; ++each) {
+        cable.exchange(1);
+        ASSERT_LE(cable.error(), cable.bound()) << calibration.count() << " " << each;
+      }
+      EXPECT_LT(cable.error(), 20);
+    }
+  }
+}
+
 TEST(Link, IsGoodEnoughToLockByAfterFiveExchanges) {
   Cable cable;
   cable.exchange(5);

@@ -209,7 +209,25 @@ TEST(AStockMaster, ThatStepsALittleGivesNoFalseBoundFromItsNextSyncOn) {
   }
 }
 
-TEST(AStockMaster, WhoseSyncsQueueALittleNowAndThenKeepsItsLockAndGetsFewMoreDelayReqs) {
+// A queued Sync has just used up the early Delay_Req.
+TEST(AStockMaster, ThatStepsWhileNoDelayReqIsAllowedGivesNoFalseBoundFromItsNextSyncOn) {
+  for (const Duration queue : {12us, 200us}) {
+    for (const Duration step : {3us, -3us, 25us, -1000us, 1000us}) {
+      Bench bench(ClockRole::device, ElectionKind::stock);
+      bench.log_request_interval = 0;
+      bench.serve_for(20s);
+      for (int pulse = 0; pulse < 40; ++pulse) {
+        bench.sync_delay = pulse == 1 || pulse == 4 ? queue : 0us;
+        if (pulse == 13) bench.their_step = step;
+        bench.serve_for(kInterval);
+        ASSERT_LE(bench.error(), bench.clock.status().bound) << queue.count() << " " << step.count() << " " << pulse;
+      }
+    }
+  }
+}
+
+// A Sync that cannot be checked looks just like a step. One in 256 can be.
+TEST(AStockMaster, WhoseSyncsQueueALittleLosesItsLockOnlyForThoseThatCannotBeChecked) {
   for (const int pulses_apart : {5, 67, 301}) {
     Bench bench(ClockRole::device, ElectionKind::stock);
     bench.log_request_interval = 0;
@@ -218,6 +236,7 @@ TEST(AStockMaster, WhoseSyncsQueueALittleNowAndThenKeepsItsLockAndGetsFewMoreDel
     for (int pulse = 0; pulse < 8 * 320; ++pulse) {
       bench.sync_delay = pulse % pulses_apart == 0 ? 12us : 0us;
       bench.serve_for(kInterval);
+      if (pulses_apart < 256 && bench.sync_delay > 0us) continue;
       ASSERT_EQ(bench.clock.status().state, LockState::locked) << pulses_apart << " " << pulse;
     }
     EXPECT_LE(bench.requests.size(), 330);
@@ -280,6 +299,25 @@ TEST(APortThatGivesNoTime, NamesTheCause) {
   EXPECT_EQ(fault_after(ElectionKind::stock, 5, true), (PortFault{PortFaultKind::other_domain, 5}));
   EXPECT_EQ(fault_after(ElectionKind::stock, 0, false), PortFault{PortFaultKind::no_delay_resp});
   EXPECT_EQ(fault_after(ElectionKind::show, 0, true), PortFault{PortFaultKind::no_profile});
+}
+
+TEST(APortThatGivesNoTime, NamesAClockWithNoGrandmasterWhileTheOtherPortHasOne) {
+  Bench bench(ClockRole::device, ElectionKind::stock);
+  bench.clock.on_carrier(1, true);
+  for (std::uint16_t second = 0; second < 8; ++second) {
+    const ptp::PortIdentity idle_switch{kStranger.clock + 1, 1};
+    std::array<std::uint8_t, 128> room{};
+    ByteWriter out(room);
+    ptp::begin(out, {.type = ptp::Type::announce,
+                     .source = idle_switch,
+                     .sequence = second,
+                     .log_interval = 0,
+                     .grandmaster = {.priority1 = 128, .clock_class = 248, .identity = idle_switch.clock}});
+    bench.clock.on_message(1, {.payload = ptp::finish(out)}, bench.now);
+    bench.serve_for(1s);
+  }
+  EXPECT_EQ(bench.clock.fault(0), PortFault{});
+  EXPECT_EQ(bench.clock.fault(1), PortFault{PortFaultKind::no_grandmaster});
 }
 
 TEST(APulse, IsPassedOnEvenJustAfterASwitchsOwn) {

@@ -64,6 +64,25 @@ TEST_F(ASeat, IsNotTakenFromABoxThatIsRunning) {
   EXPECT_FALSE(copy.seats.may_vote());
 }
 
+TEST_F(ASeat, ThatIsEmptyGoesOnlyToABoxThatAControllerHasPlaced) {
+  Box main(0, 10);
+  Box backup(1, 11);
+  meet({&main, &backup});
+  Box east(2, 98);
+  Box west(2, 99);
+  east.settings.is_from_file = west.settings.is_from_file = true;
+  const auto meet_apart = [&] {
+    meet({&main, &east});
+    meet({&backup, &west});
+  };
+  meet_apart();
+  EXPECT_FALSE(east.seats.may_vote() || west.seats.may_vote());
+  east.settings.is_from_file = false;
+  meet_apart();
+  EXPECT_TRUE(east.seats.may_vote());
+  EXPECT_FALSE(west.seats.may_vote());
+}
+
 TEST_F(ASeat, OfAGrandmasterDoesNotPassWhileTheOldOneMayLeadTheWitness) {
   Box other_main(0, 98);
   Box other_witness(2, 99);

@@ -50,7 +50,7 @@ class Applies {
     Register& shared;
     const BoxDirectory& boxes;
     const OtherVersions& others;
-    const Distributor& distributor;
+    Distributor& distributor;
     const SwitchServer& switches;
   };
 

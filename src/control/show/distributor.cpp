@@ -39,6 +39,7 @@ void Distributor::hear(const Box& box, bool has_progressed, LocalTime now) {
   Timer& timer = timers_[box.signer.holder];
   if (has_progressed) timer.backoff = {};
   if (timer.backoff == 0ns || timer.due == LocalTime::never()) schedule(box.signer.holder, now);
+  if (has_progressed && handover_.hear(box)) schedule_all(now);
 
   const auto can_hold = [&](const Box& it) {
     const bool is_forked = register_.is_founded() && !may_follow(it, register_.running().version());
@@ -100,7 +101,11 @@ std::string Distributor::waits_for(LocalTime now) const {
   if (!boxes_.has_listened(now)) return "the controller has not heard from the nodes yet";
   for (const auto& [holder, box] : boxes_.all()) {
     if (!box.member || !box.is_in_reach(now) || !may_follow(box, register_.running().version())) continue;
-    if (box.runs() != id_of(register_.running())) return box.member->name + " has not received it yet";
+    if (box.runs() != id_of(register_.running())) {
+      const std::string voter = handover_.waits_for();
+      if (voter.empty()) return box.member->name + " has not received it yet";
+      return "the new voters wait for old ones, such as " + voter + "; name what is off with --switched-off";
+    }
     if (box.owes_save() && box.report.disk_works()) return box.member->name + " has not saved it yet";
   }
   const auto is_in_reach = [&](Holder it) { return boxes_.find(it)->is_in_reach(now); };
@@ -131,6 +136,7 @@ bool Distributor::add_version(const Box& box, proto::ShowDirective& directive) c
   if (lacks_settings && (is_copied_ || id_of(report.copy().version()) == published())) {
     NodeSettings settings = show_.settings_of(box.member->node);
     settings.show = published();
+    if (handover_.holds_back(box, settings)) return lacks_copy || !report.answered();
     directive.set_settings(field_of(encode(settings)));
     return true;
   }

@@ -8,6 +8,7 @@
 
 #include "control/show/box_directory.hpp"
 #include "control/show/register.hpp"
+#include "control/show/voter_handover.hpp"
 
 namespace corvane::control {
 
@@ -22,6 +23,9 @@ class Distributor {
 
   /// Hands out the register's running value, which the store now holds.
   void publish(LocalTime now);
+
+  /// See VoterHandover::begin().
+  void expect_reset(ShowVersion version) { handover_.begin(version); }
 
   /// `has_progressed` unless the report says what the last one did.
   void hear(const Box& box, bool has_progressed, LocalTime now);
@@ -67,6 +71,7 @@ class Distributor {
   ControlTransport& transport_;
   const KeyStore& keys_;
 
+  VoterHandover handover_{show_, boxes_, register_};
   proto::Copy copy_;
   std::set<Holder> copy_holders_;
   bool is_copied_ = false;

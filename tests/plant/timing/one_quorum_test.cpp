@@ -528,6 +528,23 @@ TEST(AReset, ChangesNoVotersWhileMostOfThemMayBeLockedBeyondASplit) {
   }
 }
 
+TEST(AReset, GivesNoSecondLockInASplitThatComesBeforeTheOldVotersHaveIt) {
+  const std::string text = edited(edited(kEastAndWest, "priority1 = 100", "priority1 = 100, keeper = true"),
+                                  R"("amplifier", switch = "east")", R"("amplifier", switch = "east", keeper = true)");
+  const ShowFile other_voters(edited(edited(text, ", voter = true", ""), R"("amplifier", switch = "east")",
+                                     R"("amplifier", switch = "east", voter = true)"));
+  // The west is still heard as the reset is taken, but is told nothing.
+  const Rehearsal run(plant(text), fmt::format(R"(
+    duration = "32s"
+    event = [{{ at = "5s", for = "3s", do = "cut", link = "west-*.up", direction = "down", traffic = "control" }},
+             {{ at = "5s", do = "reset-show", file = "{}" }}, {{ at = "8s", for = "10s", do = "cut", link = "west-*.up" }}])",
+                                               other_voters.path()));
+  EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 13s, 18s));
+  EXPECT_TRUE(never_locked(run, "east-1", 9s, 18s));
+  for (const char* node : {"east-1", "west-1"}) EXPECT_TRUE(stayed(run, node, LockState::locked, 29s, 32s)) << node;
+  EXPECT_EQ(run.facts<evidence::Told>("").back().outcome, control::Outcome::acknowledged);
+}
+
 TEST(AnApply, AddsNoVoterSoAnIslandOnOlderDisksIsTheOnlyPartThatLocks) {
   const ShowFile with_backup(kEastAndWest);
   const Rehearsal run(plant(kOneGrandmaster), fmt::format(R"(
