@@ -6,7 +6,7 @@
 
 **Cause.** A Sync that contradicts the model is checked by an early Delay_Req, and those are rationed. With none to spare, it was taken for a queue until the next agreed.
 
-**Fix.** A contradiction that cannot be checked enters the bound at once.
+**Fix.** A contradiction that cannot be checked enters the bound at once. The test then showed that a surprise of over 100 µs was dropped as a bad stamp, when the clock kept its course. Under another maker's leader it now stays in the bound.
 
 **Test.** `AStockMaster.ThatStepsWhileNoDelayReqIsAllowedGivesNoFalseBoundFromItsNextSyncOn`. The test of queued Syncs had asked for a lock through every one. It now asks for that only where a check is allowed, and at every other Sync.
 

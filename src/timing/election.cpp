@@ -312,9 +312,12 @@ void Election::keep_course(LocalTime now) {
   Estimate& offered = claim_.estimate;
   if (!Holdover::is_good(*estimate_) || !holdover_.prefers(*estimate_, offered, now)) return;
   const double inherited = offered.uncertainty.inherited;
+  // Our own leaders never step, but another maker's may have.
+  const float step = claim_.reign.is_stock() ? offered.uncertainty.surprise : 0;
   offered.timeline = estimate_->timeline;
   offered.uncertainty = estimate_->uncertainty;
   offered.uncertainty.inherited = std::max(inherited, estimate_->uncertainty.inherited);
+  offered.uncertainty.surprise = std::max(offered.uncertainty.surprise, step);
   source_->second_opinion = {};
   source_->agreeing.reset();
 }
