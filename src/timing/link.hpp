@@ -177,7 +177,7 @@ class Link {
   double declared_calibration_;
   bool lacks_cable_ = false;  ///< the round trip is too short for the declared one
   double calibration_;        ///< in use
-  std::int64_t origin_ = 0;  ///< the first offset, so that the rest fit a double
+  std::int64_t origin_ = 0;   ///< the first offset, so that the rest fit a double
   ExchangeClassifier classifier_;
   LinkEstimator estimator_;
   AgreeingExchanges agreeing_;

@@ -94,8 +94,8 @@ class LinkEstimator {
     double rate_variance = 0;
   };
   std::optional<Check> check_;
-  double suspected_ = 0;  ///< how far out the model is by the last check(), if that is beyond its bound
-  double contradiction_ = 0;      ///< how far out the model may be, if that has been confirmed or cannot be
+  double suspected_ = 0;      ///< how far out the model is by the last check(), if that is beyond its bound
+  double contradiction_ = 0;  ///< how far out the model may be, if that has been confirmed or cannot be
 
   /// A longer round trip that holds still, and what it did to the offset as it came.
   struct Detour {

@@ -363,9 +363,11 @@ void Port::review_fault(bool needs_a_leader, bool has_grandmaster, LocalTime now
   const Neighbour* master = master_.neighbour;
   const bool is_ignored = master && master->is_stock() && master->leaves_requests_unanswered();
   const auto hears = [&](const auto& is_such) {
-    return std::ranges::any_of(neighbours_, [&](const auto& it) { return it->speaks(now) && is_such(it->claim().reign); });
+    return std::ranges::any_of(neighbours_,
+                               [&](const auto& it) { return it->speaks(now) && is_such(it->claim().reign); });
   };
-  const bool lacks_grandmaster = has_grandmaster && hears([](const LeaderTerm& it) { return it.is_led_by_default(); }) &&
+  const bool lacks_grandmaster = has_grandmaster &&
+                                 hears([](const LeaderTerm& it) { return it.is_led_by_default(); }) &&
                                  !hears([](const LeaderTerm& it) { return it.office == LeaderKind::grandmaster; });
   fault_watch_.update({has_carrier(), is_answered(now), is_ignored, needs_a_leader, lacks_grandmaster}, now);
 }

@@ -11,10 +11,10 @@ namespace corvane::timing {
 
 enum class PortFaultKind : std::uint8_t {
   none,
-  no_answer,      ///< no clock beyond the port completes an exchange
-  other_domain,   ///< a leader is heard, in another PTP domain
-  no_delay_resp,  ///< a stock master sends Syncs and answers no Delay_Req, as with peer delay
-  no_profile,     ///< a stock leader is heard, and the show's election follows none
+  no_answer,       ///< no clock beyond the port completes an exchange
+  other_domain,    ///< a leader is heard, in another PTP domain
+  no_delay_resp,   ///< a stock master sends Syncs and answers no Delay_Req, as with peer delay
+  no_profile,      ///< a stock leader is heard, and the show's election follows none
   no_grandmaster,  ///< a stock clock leads by default there, while this clock has a grandmaster
 };
 

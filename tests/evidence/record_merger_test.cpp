@@ -39,7 +39,8 @@ TEST(RecordMerger, HoldsARecordUntilAStalledThreadHasPassedItsTime) {
 TEST(RecordMerger, EndsTheLockOfAStarvedControlThreadBeforeTheLanesRecordsGoAhead) {
   struct Statuses final : Sink {
     void write(const Record& record) override {
-      if (const auto* status = std::get_if<timing::ClockStatus>(&record.fact)) all.emplace_back(record.at, status->state);
+      if (const auto* status = std::get_if<timing::ClockStatus>(&record.fact))
+        all.emplace_back(record.at, status->state);
     }
     std::vector<std::pair<TrueTime, timing::LockState>> all;
   } statuses;
