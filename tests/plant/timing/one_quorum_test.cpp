@@ -528,21 +528,29 @@ TEST(AReset, ChangesNoVotersWhileMostOfThemMayBeLockedBeyondASplit) {
   }
 }
 
-TEST(AReset, GivesNoSecondLockInASplitThatComesBeforeTheOldVotersHaveIt) {
+/// The west, which has most of the old voters, is still heard as a reset is taken, but is told nothing until 18 s.
+void expect_one_lock_after_a_reset(std::string_view more_events) {
   const std::string text = edited(edited(kEastAndWest, "priority1 = 100", "priority1 = 100, keeper = true"),
                                   R"("amplifier", switch = "east")", R"("amplifier", switch = "east", keeper = true)");
   const ShowFile other_voters(edited(edited(text, ", voter = true", ""), R"("amplifier", switch = "east")",
                                      R"("amplifier", switch = "east", voter = true)"));
-  // The west is still heard as the reset is taken, but is told nothing.
   const Rehearsal run(plant(text), fmt::format(R"(
     duration = "32s"
     event = [{{ at = "5s", for = "3s", do = "cut", link = "west-*.up", direction = "down", traffic = "control" }},
-             {{ at = "5s", do = "reset-show", file = "{}" }}, {{ at = "8s", for = "10s", do = "cut", link = "west-*.up" }}])",
-                                               other_voters.path()));
+             {{ at = "5s", do = "reset-show", file = "{}" }},
+             {{ at = "8s", for = "10s", do = "cut", link = "west-*.up" }}{}])",
+                                               other_voters.path(), more_events));
   EXPECT_TRUE(stayed(run, "west-1", LockState::locked, 13s, 18s));
   EXPECT_TRUE(never_locked(run, "east-1", 9s, 18s));
   for (const char* node : {"east-1", "west-1"}) EXPECT_TRUE(stayed(run, node, LockState::locked, 29s, 32s)) << node;
   EXPECT_EQ(run.facts<evidence::Told>("").back().outcome, control::Outcome::acknowledged);
+}
+
+TEST(AReset, GivesNoSecondLockInASplitThatComesBeforeTheOldVotersHaveIt) { expect_one_lock_after_a_reset(""); }
+
+// An open bug: see tests/bugs.
+TEST(AReset, DISABLED_GivesNoSecondLockInThatSplitThoughTheControllerRestarts) {
+  expect_one_lock_after_a_reset(R"(, { at = "8.5s", for = "500ms", do = "power-off", node = "controller" })");
 }
 
 TEST(AnApply, AddsNoVoterSoAnIslandOnOlderDisksIsTheOnlyPartThatLocks) {
