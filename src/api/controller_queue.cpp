@@ -62,6 +62,12 @@ void ControllerQueue::pass_on_show(const control::ControllerApi& desk) {
   if (std::exchange(show_, show) != show) server_.post([this, show] { on_show_(*show); });
 }
 
+/// An unmute passes nothing, and a mute does not pass an unmute. So nothing may be held back ahead of one.
+bool ControllerQueue::has_unmute() {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::count(waiting_, Urgency::unmute, &Errand::urgency) > 0;
+}
+
 void ControllerQueue::listen_to(control::ControllerApi& desk) {
   if (std::exchange(subscribed_, true)) return;
   desk.subscribe([this, &desk](const control::Event& event) {
@@ -75,7 +81,7 @@ void ControllerQueue::listen_to(control::ControllerApi& desk) {
 bool ControllerQueue::attend(control::ControllerApi& desk, const std::function<bool()>& must_wait, bool has_muted) {
   listen_to(desk);
   const auto until = std::chrono::steady_clock::now() + kShareOfATurn;
-  const Urgency least = desk.is_sending_scene() ? Urgency::unmute : Urgency::follow_up;
+  const Urgency least = desk.has_deadline() && !has_unmute() ? Urgency::mute : Urgency::follow_up;
   while (const std::optional<Errand> errand = take(must_wait, has_muted ? Urgency::mute : least)) {
     errand->run(desk);
     has_muted = errand->urgency == Urgency::mute;

@@ -65,6 +65,7 @@ class ControllerQueue {
   };
 
   void add(Errand errand);
+  bool has_unmute();
   std::optional<Errand> take(const std::function<bool()>& must_wait, Urgency least);
   void pass_on_show(const control::ControllerApi& desk);
 

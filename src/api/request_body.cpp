@@ -2,6 +2,7 @@
 
 #include "api/request_reader.hpp"
 #include "base/text.hpp"
+#include "show/labels.hpp"
 
 namespace corvane::api {
 namespace {
@@ -40,6 +41,8 @@ control::Request read_request(const Call& call, std::string_view body,
   Object object(value, "the body");
   const std::optional<std::string> id = object.text("id");
   control::Request request{id ? *id : fresh_request_id(), object.text("who").value_or("")};
+  if (control::is_name(request.id) && !show::checked_label(request.id))
+    object.reject("id", "must be one line of UTF-8, with no control characters");
   request.has_new_id = !id;
   if (!call.caller.name.empty()) request.who = call.caller.name;
   request.emergency = object.flag("emergency");

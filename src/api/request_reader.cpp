@@ -9,6 +9,7 @@
 #include "control/table/table.hpp"
 #include "media/description.hpp"
 #include "show/document.hpp"
+#include "show/labels.hpp"
 #include "show/load.hpp"
 #include "show/units.hpp"
 
@@ -43,6 +44,9 @@ control::Edit read_edit(Object& object, bool has_verb) {
       edit.foreign = media::foreign_stream(*sdp);
     }
     edit.announced = has_verb && object.flag("sap");
+    // The name goes into sheets, and to the crew's terminals.
+    if ((edit.foreign || edit.announced) && control::is_name(edit.stream) && !show::checked_label(edit.stream))
+      object.reject("stream", "must be one line of UTF-8, with no control characters");
     const std::optional<int> first = object.number("first_channel", 1, kMostChannels);
     edit.first_channel = static_cast<std::uint16_t>(first                 ? *first - 1
                                                     : edit.verb == backup ? control::kSameChannels

@@ -40,6 +40,9 @@ bool is_quick_to_check(const control::Request& request) {
 Result<> check_zones(const Caller& caller, const control::Request& request, const show::Show& show) {
   const auto* patch = std::get_if<control::Patch>(&request.action);
   if (!patch || !has_only_edits(*patch)) return fail("{}, and this needs an operator's", describe_token(caller));
+  // The plant would take it for the Undo of an operator's recall. See RecallHistory.
+  if (request.id.find("-undoes-") != std::string::npos)
+    return fail("{}, which cannot undo a recall; give the request another id", describe_token(caller));
   // By its time the device may be in another zone.
   if (request.at) return fail("{}, which cannot arm a change for later", describe_token(caller));
 

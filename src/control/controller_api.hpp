@@ -257,9 +257,9 @@ class ControllerApi {
   virtual void run_long_work_with(LongWorkRunner runner) = 0;
   /// For the caller's own long work. It may only read from this API.
   virtual void run_long_work(const std::function<void()>& work) const = 0;
-  /// Whether a scene has its sample, and has yet to reach its receivers. Ask for nothing but mutes meanwhile, as other
-  /// work could make it late. That lasts some milliseconds, or as long as its parts take to send.
-  virtual bool is_sending_scene() const = 0;
+  /// Whether a scene or a version of the show is on its way, and other work could make it miss its sample. Ask for
+  /// nothing but mutes meanwhile. That lasts some milliseconds, or in a large plant for as long as it takes to send.
+  virtual bool has_deadline() const = 0;
   /// See Plant::lead_of_version().
   virtual Duration lead_of_version(Duration least) const = 0;
 

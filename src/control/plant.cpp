@@ -116,7 +116,7 @@ const Plant::Stream* Plant::find(StreamKey key) const {
     if (!next.removed) stream_positions.try_emplace(stream_key(next.source.stream), indexed_streams);
   }
   const auto found = stream_positions.find(key);
-  return found == stream_positions.end() ? nullptr : &streams[found->second];
+  return found == stream_positions.end() || streams[found->second].removed ? nullptr : &streams[found->second];
 }
 
 Duration Plant::lead_of_version(Duration least) const {

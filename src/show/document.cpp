@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "base/assert.hpp"
+#include "base/progress.hpp"
 #include "control/codec.hpp"
 #include "show/addresses.hpp"
 #include "show/backups.hpp"
@@ -72,6 +73,7 @@ Blob to_document(const Show& show) {
   Show compact = show;
   for_each_routed_stream(compact, [](media::Stream& stream) { stream = {.id = stream.id}; });
   const Blob fields = control::encode(compact);
+  note_progress();
 
   const std::unique_ptr<libdeflate_compressor, void (*)(libdeflate_compressor*)> compressor(
       libdeflate_alloc_compressor(/*compression_level=*/3), libdeflate_free_compressor);
@@ -96,6 +98,7 @@ Result<Show> from_document(Bytes document) {
     return damaged();
   }
   std::optional<Show> show = control::decode<Show>(fields);
+  note_progress();
   if (!show || !names_only_what_exists(*show)) return damaged();
   if (std::ranges::none_of(show->nodes, &Node::keeper)) convert_format_3(*show);
   describe_routed_streams(*show);

@@ -3,6 +3,7 @@
 #include <utf8proc.h>
 
 #include <memory>
+#include <unordered_map>
 
 #include "show/names.hpp"
 #include "show/revise.hpp"
@@ -35,6 +36,31 @@ tl::unexpected<Error> no_such_name(const Show& show, const std::string& name) {
   }
   const std::string shortened = name.substr(0, control::kLongestName);
   return fail("the show has no stream or receiver called \"{}\"; {}", shortened, suggestion(shortened, names));
+}
+
+/// What has a label's name.
+struct Named {
+  std::optional<StreamId> stream;
+  std::optional<NodeId> node;
+};
+
+Result<control::Label> resolved(const Show& show, control::Label label, const Named& named) {
+  const std::optional<StreamId> stream = label.of == Of::output ? std::nullopt : named.stream;
+  const std::optional<NodeId> node = label.of == Of::channel ? std::nullopt : named.node;
+  if (!stream && !node) return no_such_name(show, label.name);
+  const int channels = stream ? static_cast<int>(control::channels_of(show.streams[*stream].media)) : 0;
+  const int outputs = node ? show.nodes[*node].outputs : 0;
+  if (label.index < std::min(channels, outputs))
+    return fail("{}:{} is both a channel and an output; say which you mean", label.name, label.index + 1);
+  if (label.index >= std::max(channels, outputs)) {
+    return fail("{} has no {} {}: it has {}", label.name, channels > outputs ? "channel" : "output", label.index + 1,
+                std::max(channels, outputs));
+  }
+  label.of = label.index < channels ? Of::channel : Of::output;
+  return checked_label(label.text).map([&](std::string text) {
+    label.text = std::move(text);
+    return label;
+  });
 }
 
 }  // namespace
@@ -105,31 +131,21 @@ Labels merged(const Labels& running, const Labels& file, std::size_t count) {
 }
 
 Result<control::Label> resolved(const Show& show, control::Label label) {
-  const std::optional<StreamId> stream = label.of == Of::output ? std::nullopt : find_stream(show, label.name);
-  const std::optional<NodeId> node = label.of == Of::channel ? std::nullopt : find_node(show, label.name);
-  if (!stream && !node) return no_such_name(show, label.name);
-  const int channels = stream ? static_cast<int>(control::channels_of(show.streams[*stream].media)) : 0;
-  const int outputs = node ? show.nodes[*node].outputs : 0;
-  if (label.index < std::min(channels, outputs))
-    return fail("{}:{} is both a channel and an output; say which you mean", label.name, label.index + 1);
-  if (label.index >= std::max(channels, outputs)) {
-    return fail("{} has no {} {}: it has {}", label.name, channels > outputs ? "channel" : "output", label.index + 1,
-                std::max(channels, outputs));
-  }
-  label.of = label.index < channels ? Of::channel : Of::output;
-  return checked_label(label.text).map([&](std::string text) {
-    label.text = std::move(text);
-    return label;
-  });
+  const Named named{find_stream(show, label.name), find_node(show, label.name)};
+  return resolved(show, std::move(label), named);
 }
 
 Result<Show> with_labels(const Show& running, std::span<const control::Label> labels) {
   Show file = without_removed(running);
+  std::unordered_map<std::string_view, Named> names;
+  for (const Stream& stream : file.streams) names[stream.name].stream = stream.media.id;
+  for (NodeId node = 0; node < file.nodes.size(); ++node) names[file.nodes[node].name].node = node;
   for (const control::Label& asked : labels) {
-    const Result<control::Label> label = resolved(file, asked);
+    const Named& named = names[asked.name];
+    const Result<control::Label> label = resolved(file, asked, named);
     if (!label) return tl::unexpected(label.error());
-    Labels& own = label->of == Of::channel ? file.streams[find_stream(file, label->name).value()].labels
-                                           : file.nodes[find_node(file, label->name).value()].labels;
+    Labels& own =
+        label->of == Of::channel ? file.streams[named.stream.value()].labels : file.nodes[named.node.value()].labels;
     if (!own.in_file) own.in_file = own.texts;
     own.texts.resize(std::max<std::size_t>(own.texts.size(), label->index + 1));
     own.texts[label->index] = label->text;

@@ -93,8 +93,8 @@ Result<> check_passed_names(const Show& current, const Show& file, const Positio
     const Node& node = file.nodes[each];
     if (!node.was.empty() || positions[each] >= current.nodes.size()) continue;
     const Node& taken = current.nodes[positions[each]];
-    const auto first = live_with(node.uid);
-    if (taken.uid == node.uid || first == current.nodes.end()) continue;
+    const auto first = taken.uid == node.uid ? current.nodes.end() : live_with(node.uid);
+    if (first == current.nodes.end()) continue;
     // A file that has the other under a name of its own knows of the rename.
     const auto kept = std::ranges::find(positions, static_cast<std::uint32_t>(first - current.nodes.begin()));
     if (kept != positions.end()) {

@@ -52,6 +52,20 @@ TEST_F(QuestionsThatWait, HaveTheirMutesSentAheadOnceAndKeepTheirPlaces) {
   EXPECT_THAT(served, ElementsAre("ahead", "unmute", "mute"));
 }
 
+TEST_F(QuestionsThatWait, WaitForASceneThatHasItsSampleUnlessThatWouldHoldUpAMute) {
+  submit(request(control::Patch{{control::test::add(0, 2, 1), control::test::add(1, 2, 1)}, true}));
+  model.node(0).frozen = true;
+  while (!desk().has_deadline()) model.run_for(1ms);
+  add("label");
+  add("mute", Urgency::mute);
+  attend(3);
+  EXPECT_THAT(served, ElementsAre("mute"));
+  add("unmute", Urgency::unmute);
+  add("mute", Urgency::mute);
+  attend(4);
+  EXPECT_THAT(served, ElementsAre("mute", "label", "unmute", "mute"));
+}
+
 TEST_F(QuestionsThatWait, LeaveRoomForAMute) {
   for (int each = 0; each < 10'000 && queue.has_room_for(Urgency::usual); ++each) add("recall");
   EXPECT_FALSE(queue.has_room_for(Urgency::usual));

@@ -24,6 +24,16 @@ TEST(RequestReader, AMillionEmptyEditsAreRefused) {
   EXPECT_THAT(refusal_of(R"({"edits": [)" + edits + "]}"), HasSubstr("holds at most"));
 }
 
+TEST(RequestReader, NoNameThatIsListedMayHaveAControlCharacter) {
+  const auto naming = [](const char* stream) {
+    return fmt::format(
+        R"({{"edits": [{{"action": "add", "receiver": "a", "output": 1, "sap": true, "stream": "{}"}}]}})", stream);
+  };
+  EXPECT_EQ(refusal_of(naming("dj \\u00e9")), "");
+  EXPECT_THAT(refusal_of(naming("dj\\u009b2J")), HasSubstr("no control characters"));
+  EXPECT_THAT(refusal_of(R"({"id": "a\u0085", "edits": []})"), HasSubstr("no control characters"));
+}
+
 TEST(RequestReader, OnlyBracketsOutsideStringsCountAsNesting) {
   EXPECT_THAT(refusal_of(std::string(100, '[')), HasSubstr("nested too deeply"));
   EXPECT_EQ(refusal_of(R"({"who": "\"[[[[[[[[[[[[\\", "id": "[[[[[[[[[[[[", "edits": []})"), "");

@@ -158,7 +158,9 @@ def count_work(folder, sites):
     (folder / "show.toml").write_text(show_of(sites))
     (folder / "tokens").write_text(TOKENS)
     callgrind = "valgrind", "--tool=callgrind", "--quiet", "--combine-dumps=yes", "--compress-strings=no", "--callgrind-out-file=counts"
-    command = [*callgrind, PROBE, "show.toml", "tokens", "log"]
+    # The allocator is left out, as it tidies up after one request in the course of another.
+    allocator = [f"--toggle-collect={name}" for name in ("malloc", "calloc", "realloc", "free")]
+    command = [*callgrind, *allocator, "--collect-atstart=yes", PROBE, "show.toml", "tokens", "log"]
     with subprocess.Popen(command, cwd=folder, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
         probe = Probe(process)
         make_requests(probe, sites)

@@ -1,7 +1,9 @@
-"""`corvane status` against a stand-in for a controller that misses the first question."""
+"""Commands against a stand-in for a controller that is slow to answer."""
 
+import http.server
 import socket
 import subprocess
+import threading
 
 from pace import PATIENCE_S
 from product import CORVANE
@@ -16,3 +18,24 @@ def test_status_outwaits_a_controller_that_is_held_up():
             second.recv(4096)
             second.sendall(b"HTTP/1.1 200 OK\r\ncontent-length: %d\r\n\r\n%s" % (len(health), health))
             assert status.wait() == 0
+
+
+def test_a_long_list_is_asked_for_once_while_its_controller_lives():
+    lists, signs = [], threading.Semaphore(0)
+
+    class Controller(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            is_list = self.path.startswith("/api/v1/outputs")
+            if is_list:
+                lists.append(self.path)
+                # Each sign of life is asked for 0.2 s after the last, so this is far longer than a first try's patience.
+                assert all(signs.acquire(timeout=PATIENCE_S) for _ in range(8))
+            signs.release()
+            body = b'{"outputs": [], "total": 0}' if is_list else b"{}"
+            self.wfile.write(b"HTTP/1.1 %d X\r\nconnection: close\r\ncontent-length: %d\r\n\r\n%s" % (200 if is_list else 404, len(body), body))
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Controller) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        subprocess.run((CORVANE, "output", "list", "--json", "--wait", "60", "--controller", "{}:{}".format(*server.server_address)), check=True)
+        server.shutdown()
+    assert len(lists) == 1

@@ -1,5 +1,6 @@
 // Other people's streams: routed as durably as ours, and discovered without being trusted.
 #include "control/desk_fixture.hpp"
+#include "control/limits.hpp"
 
 namespace corvane::control::test {
 namespace {
@@ -23,6 +24,29 @@ TEST_F(ForeignRoutes, TwoLegsAreAcknowledgedAndOneIsOnlyEverUnprotected) {
   model.node(0).cut.blue = false;
   model.run_for(2s);
   EXPECT_EQ(standing(0, 1), Standing::unprotected);
+}
+
+TEST_F(ForeignRoutes, ARequestNamesOnlySoMany) {
+  Patch patch;
+  for (std::size_t each = 0; each < kMostForeignStreams; ++each)
+    patch.edits.emplace_back(guest(2)).stream = fmt::format("guest-{}", each);
+  EXPECT_THAT(ask(patch).reason, testing::Not(HasSubstr("foreign streams")));
+  patch.edits.push_back(guest(2));
+  EXPECT_EQ(ask(patch).reason, "a request names at most 2048 foreign streams");
+}
+
+TEST_F(ForeignRoutes, ThoseOfARefusedRequestAreForgotten) {
+  // Two names whose digests are the same.
+  std::map<StreamId, std::string> names;
+  Edit first = guest(2);
+  Edit second = first;
+  for (int each = 0; second.stream == first.stream || second.stream == "guest"; ++each) {
+    const std::string name = fmt::format("guest-{}", each);
+    const auto [known, is_new] = names.try_emplace(foreign_source(name, first.foreign.value()).stream.id, name);
+    if (!is_new) std::tie(first.stream, second.stream) = std::pair(known->second, name);
+  }
+  EXPECT_EQ(ask(Patch{{first, add(0, 99, 1)}}).outcome, Outcome::refused);
+  EXPECT_EQ(ask(second).outcome, Outcome::acknowledged);
 }
 
 TEST_F(ForeignRoutes, ComeBackFromEitherDiskAloneAndSoDoTheirScenes) {

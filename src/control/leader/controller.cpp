@@ -25,6 +25,7 @@ bool is_large(const Request& request) {
 }  // namespace
 
 void Controller::run_long_work(const std::function<void()>& work) const {
+  if (term()) term()->receivers().timer().note_long_work();
   term() ? bypass_.run(show_.plant(), term()->receivers().mirrors(), term()->outcomes(), work) : work();
 }
 
@@ -94,7 +95,7 @@ std::size_t Controller::mute_ahead(const Request& request, std::optional<ShowVer
   return leaderless_mutes_.submit(request, up_to, now_());
 }
 
-bool Controller::is_sending_scene() const { return term() && term()->receivers().timer().is_sending(); }
+bool Controller::has_deadline() const { return term() && term()->has_deadline(now_()); }
 
 bool Controller::has_muted_ahead(const Request& request) const {
   if (!term()) return false;

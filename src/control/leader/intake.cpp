@@ -93,6 +93,12 @@ std::size_t count_foreign_streams(const std::vector<Edit>& edits) {
   return streams.size();
 }
 
+std::size_t armed_bytes(const Table& table) {
+  std::size_t bytes = 0;
+  for (const proto::Cue* cue : table.cues()) bytes += cue->fired() == 0 ? cue->ByteSizeLong() : 0;
+  return bytes;
+}
+
 proto::Op erasure_of(const std::string& scene) {
   proto::Op op;
   op.set_erase(scene);
@@ -442,6 +448,10 @@ Checked<> Intake::vet(const Parts& parts, LocalTime now) const {
       if (parts.size() == 1) continue;
       if (needs_a_route(part) && (mirror.is_in_doubt() || !mirror.has_served()))
         return reject(Refusal::none, "{} has not been heard, and may no longer have that route", mirror.device().name);
+    }
+    if (part.scheduled() && part.ByteSizeLong() + armed_bytes(mirror.outlook()) > kMostArmedBytes) {
+      return reject(Refusal::invalid, "{}'s armed changes would take over {} MiB; withdraw some, or arm fewer edits",
+                    mirror.device().name, kMostArmedBytes >> 20);
     }
     // A draft costs as much as there are scenes, and the routes of a save have been checked already.
     const Table& outlook = part.has_patch() && !part.patch().restores() ? mirror.outlook_of_routes() : mirror.outlook();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/progress.hpp"
 #include "control/table/edit.hpp"
 #include "control/table/settings.hpp"
 #include "control/table/step.hpp"
@@ -55,7 +56,7 @@ Result<std::size_t> Receivers::load(const Contents& store, LocalTime now) {
 void Receivers::follow(const StoredShow& show, bool is_founded, bool is_from_nodes, LocalTime now) {
   const bool ends_a_fork = version_.would_end_fork(show);
   version_.follow(show, is_founded);
-  version_sent_by_ = now + plant_.lead_of_version(kLeastWaitForVersion);
+  version_sent_by_ = LocalTime::never();  // until the time is fresh
   if (is_from_nodes) freshness_.note_fetched_show();
   dispatcher_.note_new_plant();
   bool has_forgotten = false;
@@ -79,6 +80,7 @@ void Receivers::follow(const StoredShow& show, bool is_founded, bool is_from_nod
     if (is_from_nodes || (may_have_forked && mirror.has_served())) mirror.note_old_store();
     if (is_new && !is_from_nodes) mirror.note_new();
     learn_sources(mirror);
+    note_progress();
   }
   links_.reset();
   freshness_.unsettle_all();
@@ -111,6 +113,8 @@ void Receivers::learn_sources(const Mirror& mirror) const {
 
 LocalTime Receivers::run(bool may_lead, LocalTime now) {
   const auto sending = [this](const std::vector<Uid>& receivers) { return dispatcher_.sending_time(receivers); };
+  if (version_sent_by_ == LocalTime::never() && !timer_.is_time_stale())
+    version_sent_by_ = now + plant_.lead_of_version(kLeastWaitForVersion);
   const auto is_held_up = [&](Uid receiver) {
     const Mirror& mirror = at(receiver);
     const bool awaits_version =
@@ -122,7 +126,8 @@ LocalTime Receivers::run(bool may_lead, LocalTime now) {
     for (const Uid receiver : scene.receivers) touch(receiver);
     if (scene.moved_to) listener_.on_moved(scene.request, scene.digest, *scene.moved_to);
   }
-  return std::min(dispatcher_.run(may_lead, now), now < version_sent_by_ ? version_sent_by_ : LocalTime::never());
+  const LocalTime next = dispatcher_.run(may_lead, now);
+  return timer_.is_put_off() ? now : now < version_sent_by_ ? std::min(next, version_sent_by_) : next;
 }
 
 // ---- Mailboxes

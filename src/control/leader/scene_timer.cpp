@@ -117,7 +117,8 @@ std::vector<SceneTimer::Started> SceneTimer::run(std::optional<ShowTime> time, L
                                                  const std::function<Duration(const std::vector<Uid>&)>& sending,
                                                  const std::function<bool(Uid)>& is_held_up) {
   std::vector<Started> started;
-  if (!time) return started;
+  is_put_off_ = std::exchange(is_time_stale_, false) && !scenes_.empty();
+  if (!time || is_put_off_) return started;
   if (!roll_call_ends_) roll_call_ends_ = std::max(now, addresses_by_.value_or(now)) + kLongestRollCall;
   const auto is_missed_by_a_starting_rack = [&](const Scene& scene) {
     const auto is_starting = [&](Uid it) { return mirrors_.at(it).is_live() && has_yet_to_play(mirrors_.at(it)); };

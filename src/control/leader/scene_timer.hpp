@@ -42,6 +42,10 @@ class SceneTimer {
   std::vector<Started> run(std::optional<ShowTime> time, LocalTime now,
                            const std::function<Duration(const std::vector<Uid>&)>& sending,
                            const std::function<bool(Uid)>& is_held_up);
+  /// A turn has one time, which is stale after long work. So no sample is chosen until the next, which is due at once.
+  void note_long_work() { is_time_stale_ = true; }
+  bool is_time_stale() const { return is_time_stale_; }
+  bool is_put_off() const { return is_put_off_; }
   LocalTime roll_call_ends() const;
   /// Whether a rack that is starting will get the next scene as soon as the leader has show time.
   bool awaits_only_time() const;
@@ -53,8 +57,8 @@ class SceneTimer {
   void note_sent(Uid receiver, const proto::Ops& ops, LocalTime now);
   void note_held(Uid receiver, std::uint64_t batch);
   LocalTime release_due() const;
-  /// Whether a scene awaits its release. Long work would then make it late.
-  bool is_sending() const { return !members_.empty(); }
+  /// Whether a scene awaits its release, or the next turn. Long work would then make it late.
+  bool is_sending() const { return !members_.empty() || is_put_off_; }
   /// Closes the open batch, and returns its receivers.
   std::set<Uid> release();
   std::uint64_t released() const { return batch_ - 1; }
@@ -81,6 +85,9 @@ class SceneTimer {
   Duration commit_took_{};  ///< the slowest of late
   std::optional<LocalTime> addresses_by_;
   std::optional<LocalTime> roll_call_ends_;
+
+  bool is_time_stale_ = false;
+  bool is_put_off_ = false;
 
   std::uint64_t batch_ = 1;
   std::set<Uid> members_;

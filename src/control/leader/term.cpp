@@ -29,7 +29,8 @@ Term::Term(const ShowLeader::Context& context, const NodeStatuses& statuses, std
     return applies.is_being_removed(receiver) || applies.being_patched().contains(receiver);
   });
   receivers_.version().set_precedences([this](Uid receiver, std::uint64_t after, proto::Op& version) {
-    std::as_const(show_).applies().add_precedences(receiver, after, version);
+    if (pending_parts_) return Applies::add_precedences(*pending_parts_, receiver, after, version);
+    Applies::add_precedences(std::as_const(show_).applies().pending_parts(receiver), receiver, after, version);
   });
 }
 
@@ -64,7 +65,9 @@ bool Term::has_requests() const {
 
 void Term::on_show_changed(bool is_from_nodes) {
   run_long_work_([&] {
+    pending_parts_ = std::as_const(show_).applies().pending_parts();
     receivers_.follow(*show_.stored(), show_.is_founded(), is_from_nodes, now_);
+    pending_parts_.reset();
     requests_.follow_show();
   });
   has_queued_version_ = true;
@@ -108,10 +111,17 @@ std::optional<Reply> Term::reply(std::string_view id, LocalTime now) const {
   return reply ? std::optional(completed(std::move(*reply), id)) : std::nullopt;
 }
 
+bool Term::has_deadline(LocalTime now) const {
+  return receivers_.timer().is_sending() || (now < version_due_ && show_.is_sending_version(now));
+}
+
 LocalTime Term::run(bool may_lead, bool may_have_rival, LocalTime now) {
   now_ = now;
   may_have_rival_ = may_have_rival;
   LocalTime next = may_lead ? show_.run(now) : show_.stand_by(now);
+  if (std::exchange(is_changing_version_, show_.is_changing_version()) != show_.is_changing_version())
+    version_due_ = now + receivers_.plant().lead_of_version(0ns);
+  if (now < version_due_) next = std::min(next, version_due_);
   receivers_.freshness().note_cut_off(
       may_have_rival && !(may_lead && show_.is_attached() && !show_.has_unheard_rival(now)), now);
   receivers_.version().note_first_night(show_.is_first_night());

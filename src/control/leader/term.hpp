@@ -38,6 +38,9 @@ class Term final : private ShowHost {
   Reply submit(const Request& request, bool was_sent, LocalTime now);
   std::optional<Reply> reply(std::string_view id, LocalTime now) const;
 
+  /// See ControllerApi::has_deadline().
+  bool has_deadline(LocalTime now) const;
+
   /// Nodes are only asked for their statuses, unless it `may_lead`.
   LocalTime run(bool may_lead, bool may_have_rival, LocalTime now);
 
@@ -73,6 +76,9 @@ class Term final : private ShowHost {
   std::string failure_;
   std::string damage_;
   bool may_have_rival_ = false;
+  std::optional<Applies::PendingParts> pending_parts_;  ///< while a version is queued for every receiver
+  LocalTime version_due_;  ///< for a new version to commit, and then for it to reach the boxes
+  bool is_changing_version_ = false;
   bool has_old_store_ = false;
   bool has_queued_version_ = false;  ///< since the last commit began
 };

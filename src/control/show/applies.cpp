@@ -6,6 +6,7 @@
 #include <array>
 #include <set>
 
+#include "base/progress.hpp"
 #include "control/table/edit.hpp"
 
 namespace corvane::control {
@@ -14,6 +15,9 @@ namespace {
 using Kind = ApplyShow::Kind;
 
 constexpr Duration kPoll = 5ms;
+/// To see how an apply stands at thousands of receivers takes milliseconds, and must leave time to send it.
+constexpr int kFewParts = 256;
+constexpr Duration kBetweenLooksForEachPart = 30us;
 
 /// The part's precedence, with the outputs that get only a new backup too.
 proto::Precedence with_all_outputs(const proto::ApplyPart& part) {
@@ -271,6 +275,7 @@ Result<Applies::Proposal> Applies::propose(const ApplyShow& apply, std::uint64_t
                                                        : (apply.kind == Kind::reset ? compiler.reset : compiler.revise)(
                                                              context_.show.document, apply.file, revision);
   if (!next) return tl::unexpected(next.error());
+  note_progress();
 
   ApplyPlan plan = plan_apply(known, *next, apply.switched_off, leaving(), apply.kind == Kind::keep, apply);
   // A merge is planned without the tables of the other side.
@@ -548,17 +553,27 @@ std::vector<Progress> Applies::pending_removals(LocalTime now) const {
   return pending;
 }
 
-void Applies::add_precedences(Uid receiver, std::uint64_t after, proto::Op& version) const {
-  bool follows_a_keep = false;
+Applies::PendingParts Applies::pending_parts(std::optional<Uid> only) const {
+  PendingParts parts;
   for (const proto::ShowReceipt& receipt : context_.shared.running().receipts()) {
     for (const proto::ApplyPart& part : receipt.parts()) {
-      if (part.receiver() != receiver || receipt.version() <= after) continue;
-      follows_a_keep |= part.precedence().keeps_routes();
-      if (follows_a_keep && !part.precedence().keeps_routes()) {
-        *version.add_precedences() = with_all_outputs(part);
-      } else if (part.has_precedence()) {
-        *version.add_precedences() = part.precedence();
-      }
+      if (part.receiver() == only.value_or(part.receiver()))
+        parts.insert({part.receiver(), {receipt.version(), &part}});
+    }
+  }
+  return parts;
+}
+
+void Applies::add_precedences(const PendingParts& parts, Uid receiver, std::uint64_t after, proto::Op& version) {
+  bool follows_a_keep = false;
+  for (auto [each, end] = parts.equal_range(receiver); each != end; ++each) {
+    const auto& [number, part] = each->second;
+    if (number <= after) continue;
+    follows_a_keep |= part->precedence().keeps_routes();
+    if (follows_a_keep && !part->precedence().keeps_routes()) {
+      *version.add_precedences() = with_all_outputs(*part);
+    } else if (part->has_precedence()) {
+      *version.add_precedences() = part->precedence();
     }
   }
 }
@@ -651,6 +666,9 @@ LocalTime Applies::run(LocalTime now) {
   has_read_store_ = true;
   for (const proto::ShowReceipt& receipt : shared.running().receipts()) {
     if (!is_open(receipt)) continue;
+    LocalTime& next_look = waiting_[{receipt.request(), receipt.digest()}].next_look;
+    if (receipt.parts_size() > kFewParts && now < next_look) continue;
+    next_look = now + receipt.parts_size() * kBetweenLooksForEachPart;
     Reply reply = progress_of(receipt, now);
     const proto::ShowReceipt* latest = find_receipt(shared.latest(), receipt.request(), receipt.digest());
     if (reply.outcome == Outcome::pending || !shared.may_write() || !latest || !is_open(*latest)) continue;

@@ -97,8 +97,12 @@ class Applies {
   /// See ControllerApi::pending_removals().
   std::vector<Progress> pending_removals(LocalTime now) const;
 
+  /// The parts of the pending applies, with their versions, by receiver. They last until the running value changes.
+  using PendingParts = std::multimap<Uid, std::pair<ShowVersion, const proto::ApplyPart*>>;
+  PendingParts pending_parts(std::optional<Uid> only = {}) const;
+
   /// Tells `version` which requests came before each pending apply, of those that follow the version `after`.
-  void add_precedences(Uid receiver, std::uint64_t after, proto::Op& version) const;
+  static void add_precedences(const PendingParts& parts, Uid receiver, std::uint64_t after, proto::Op& version);
 
   // ---- For the ShowLeader
 
@@ -125,6 +129,7 @@ class Applies {
     ApplyProgress progress;
     std::optional<Reply> outcome;  ///< in full, while its receipt is being closed
     ShowVersion version = 0;
+    LocalTime next_look;
     std::vector<std::string> switched_off;  ///< as this leader was told. Only that excuses a keeper
   };
 

@@ -1,4 +1,5 @@
 #include "control/show/apply_plan.hpp"
+#include "base/progress.hpp"
 
 #include <fmt/format.h>
 
@@ -475,6 +476,7 @@ ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next, const st
   for (const Plant::Device& old : current.devices) {
     const auto found = facts.mirrors.find(old.uid);
     if (found == facts.mirrors.end()) continue;
+    note_progress();
     const Mirror& mirror = found->second;
     const Streams taken = mirror.streams();
     if (leaving.contains(old.uid) && !covers(switched_off, old.name)) meanwhile.claim(old.uid, leaving.at(old.uid));

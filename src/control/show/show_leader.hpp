@@ -65,6 +65,8 @@ class ShowLeader {
 
   /// Until then the file is listed unconfirmed, requests are queued, and no receiver is attached.
   bool is_changing_version() const { return register_.is_changing_version(); }
+  /// To its keepers, or then to a box that is in reach.
+  bool is_sending_version(LocalTime now) const { return is_changing_version() || !distributor_.waits_for(now).empty(); }
   bool is_founded() const { return register_.is_founded(); }
   /// Whether neither the store nor any box that has been heard has a show, other than the one that the file founds.
   bool is_first_night() const { return others_.all().empty() && (!is_founded() || id() == first_); }

@@ -691,10 +691,12 @@ void set_show(proto::Op& op, std::uint64_t id, std::uint64_t number, const Plant
     route.set_backup(name(feed.backup->stream));
     route.set_backup_channel(feed.backup->first_channel);
   }
-  for (const Plant::Stream& each : plant.streams) {
-    if (!each.removed && named.contains(stream_key(each.source.stream)))
-      *op.add_sources() = to_mapped<mapped::Source>(each.source);
+  std::vector<const Plant::Stream*> own;
+  for (const StreamKey key : named) {
+    if (const Plant::Stream* stream = is_foreign_key(key) ? nullptr : plant.find(key)) own.push_back(stream);
   }
+  std::ranges::sort(own);  // by position in the show
+  for (const Plant::Stream* each : own) *op.add_sources() = to_mapped<mapped::Source>(each->source);
 }
 
 }  // namespace corvane::control
