@@ -30,7 +30,7 @@ A latency's or a take's sample is written in the version, so it is chosen before
 | Option | |
 |---|---|
 | A lead from the last edit's measured time | Not built. The first edit has none, the controller's clock stands still within a turn, and a box takes a sample over 2 s ahead to be from before a jump of time |
-| **A lead by the plant's size, up to 1.8 s, and less work** | The same in every world. It is a margin: on a host whose cores ran at about half speed, a take's end reached a rack after 1.8 to 2 s at ten sites |
+| **A lead by the plant's size, up to 1.8 s, and less work** | The same in every world. It is a margin, and on the busy host below it was not enough: at ten sites racks were still about 1.3 s late |
 | Take labels and the transport out of the versions | The full cure, and the only way to a label in 0.1 s. It needs a new stored format |
 
 We expected two searches that grow as the square, and found nine. Most showed only when each function's instructions were compared at one site and at four.
@@ -38,7 +38,21 @@ The dearest, in `set_show` and `check_unheard`, cost few instructions and many c
 
 ## Measured
 
-BENCH
+`bench/requests-at-scale`, two runs of each line, **on a busy host**: a load of 120 to 130 on 32 cores, whose cores also ran at about half speed. The two programs did not run alternately.
+
+| | One site: 9bf917a0 | Now | Ten sites: 9bf917a0 | Now | Now, of processor |
+|---|---|---|---|---|---|
+| The worst mute beside a viewer's list | 173 ms | 10 ms | 47 ms, and 1,309 in an earlier run | 10 ms | |
+| The same beside a guest's 230,000 mutes | 463 ms | 8 ms | 515 ms | 8 ms | |
+| The same beside labels | 7 ms | 5 ms | 130 ms | 12 ms | |
+| A label | 0.31 s | 0.21 s | 4.4 s | 3.5 s | 2.6 s |
+| `record stop` | 0.28 s | 0.25 s | 4.7 s | 2.8 s | 2.2 s |
+| `output list` | 0.40 s | 0.27 s | fails | 3.8 s | 3.3 s |
+| `backup` | 0.27 s | 0.25 s | fails | 3.2 s | 4.1 s |
+
+Processor time includes the surveys, which take two thirds of a core at ten sites. An emptied desk with 256 scenes played again after 3.6 s and 0.3 s of processor, against 10.6 s and 4.8.
+
+We also put off running a new version on each receiver's outlook until the next survey. That made a label about a second slower, since the outlook was then built from the whole mailbox.
 
 ## What is left
 
