@@ -899,7 +899,7 @@ components:
         refusal: { enum: [invalid, unknown-name, overload, id-reused, would-remove, changed, locked] }
         ticket: { type: string, description: For the next try or request }
         error: *text
-        code: { enum: [sides-changed, unheard-routes], description: "What it waits for: a new export, or leave to remove an unheard receiver's routes" }
+        code: { enum: [sides-changed, unheard-routes, outcome-unknown], description: "What it waits for: a new export, or leave to remove an unheard receiver's routes. With the last, stop waiting" }
         step: { enum: [apply, patch], description: "Of a sheet or a restore: the step that it has reached" }
         muted:
           type: array

@@ -446,6 +446,11 @@ void judge_answers(CheckContext& context) {
     waits.try_emplace(request.head.request, std::max(request.closed - request.first_asked - held, 0ns));
   }
   for (const auto& [at, told] : context.requests.told()) {
+    // The crew was told that the outcome cannot be known, which takes a store that lacks some of the history.
+    const auto is_earlier = [&, told_at = at](TrueTime loss) { return loss <= told_at; };
+    if (told.outcome == control::Outcome::unavailable && pending.contains(told.request) &&
+        (context.has_separate_stores || std::ranges::any_of(store_losses(context), is_earlier)))
+      pending[told.request] = false;
     if (told.outcome != control::Outcome::acknowledged) continue;
     if (const auto wait = waits.find(told.request); wait != waits.end()) {
       wait->second = told.took;

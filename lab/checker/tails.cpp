@@ -100,8 +100,7 @@ std::vector<Wait> waits_of(const CheckContext& context, const Rack& rack, std::i
     };
     auto table = rack.tables.upper_bound(spell.started);
     const bool begins_replaced = table != rack.tables.begin() && replaces(*std::prev(table)->second, feed, output);
-    // The route of a cue may begin just before its table has it.
-    if (std::exchange(life, spell.life) != spell.life && begins_replaced) open = Wait{{spell.started}, true};
+    if ((std::exchange(life, spell.life) != spell.life || !open) && begins_replaced) open = Wait{{spell.started}, true};
     if (!begins_replaced) open.reset();
     for (; table != rack.tables.end() && table->first < stopped; ++table) {
       if (replaces(*table->second, feed, output) == open.has_value()) continue;

@@ -61,7 +61,7 @@ class DeskIntercom final : public Intercom {
         call.was_taken |= outcome != control::Outcome::unavailable;
         earlier_waits |= call.is_apply() && outcome == control::Outcome::unavailable && !call.is_copy;
         call.due = now + std::clamp<Duration>((now - call.sent) / 50, 1ms, longest_wait_);
-        if (is_last_word(outcome) || std::exchange(call.is_stale, false)) {
+        if (is_last_word(outcome) || std::exchange(call.is_given_up, false) || std::exchange(call.is_stale, false)) {
           if (is_backup(call.request)) return true;
           if (!call.is_copy) answers.push_back({call.request.id, outcome, now - call.sent});
           if (!becomes_late_copy(call, now)) return true;
@@ -102,6 +102,7 @@ class DeskIntercom final : public Intercom {
     std::shared_ptr<const patch_files::Backup> backup;  ///< the last, when it was first sent
     bool was_taken = false;
     bool is_copy = false;
+    bool is_given_up = false;              ///< a leader has said that its outcome cannot be known
     bool is_stale = false;                 ///< a leader has turned a copy away for its ticket
     std::string reason{};                  ///< of a leader's latest answer
     std::optional<TrueTime> kept_until{};  ///< see send_mutes_ahead()
@@ -186,6 +187,7 @@ class DeskIntercom final : public Intercom {
       return made ? control::Outcome::acknowledged : control::Outcome::unavailable;
     }
     const control::Reply reply = send_once(call, desk);
+    call.is_given_up |= reply.wait == control::Wait::lost_outcome;
     if (reply.ticket != 0 || call.reason.empty()) call.reason = reply.reason;
     for (const control::Progress& part : reply.receivers) {
       if (part.outcome == control::Outcome::pending && call.reason.find(part.reason) == std::string::npos)

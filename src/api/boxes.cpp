@@ -7,7 +7,14 @@ namespace corvane::api {
 namespace {
 
 std::string purpose_of(const show::Adoption& adoption) {
-  return "adopt " + adoption.box + (adoption.name.empty() ? "" : " as " + adoption.name);
+  std::string purpose = "adopt " + adoption.box + (adoption.name.empty() ? "" : " as " + adoption.name);
+  const std::string outputs = adoption.outputs ? std::to_string(*adoption.outputs) : "";
+  for (const auto& [word, value] :
+       {std::pair("kind", adoption.kind), std::pair("switch", adoption.network_switch), std::pair("red", adoption.red),
+        std::pair("blue", adoption.blue), std::pair("outputs", outputs)}) {
+    if (!value.empty()) purpose += fmt::format(", {} {}", word, value);
+  }
+  return purpose;
 }
 
 std::string purpose_of(const Replacement& replacement) {

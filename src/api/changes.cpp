@@ -68,6 +68,7 @@ http::Response response_of(Reply reply, const Json& rest, const show::Show& show
   view.update(rest);
   if (reply.wait == control::Wait::sides_changed) view["code"] = kSidesChangedCode;
   if (reply.wait == control::Wait::unheard_routes) view["code"] = "unheard-routes";
+  if (reply.wait == control::Wait::lost_outcome) view["code"] = "outcome-unknown";
   const int status = status_of(reply);
   if (status >= 400) view["error"] = reply.reason;
   return json_response(status, view);
@@ -302,7 +303,8 @@ void serve_changes(Service& service) {
     const auto serve = [&service, changes, kind](const Call& call, std::string_view body) {
       service.in_background(
           call,
-          [head = Call{.caller = call.caller}, text = std::string(body), kind](const show::Show& running) {
+          [head = Call{.parameters = call.parameters, .caller = call.caller}, text = std::string(body),
+           kind](const show::Show& running) {
             ShowRequest asked = read_apply(head, text, running);
             std::get<control::ApplyShow>(asked.request.action).kind = kind;
             return asked;

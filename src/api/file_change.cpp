@@ -129,9 +129,9 @@ void answer_preview(const Call& call, const FilePlan& plan, const std::vector<co
 
 using Reader = Result<ReadFile> (*)(Object&, const std::string&);
 
-Planned plan(Reader read, const Caller& caller, std::string_view body, const LivePlant& plant, bool is_preview) {
+Planned plan(Reader read, const Call& head, std::string_view body, const LivePlant& plant, bool is_preview) {
   Planned planned;
-  planned.request = read_request({.caller = caller}, body, [&](Object& object, control::Request&) {
+  planned.request = read_request(head, body, [&](Object& object, control::Request&) {
     const std::string name = object.text("file").value_or("the file").substr(0, control::kLongestName);
     const auto in_file = [&](const Error& error) { return Error{name + ": " + error.message}; };
     const Result<ReadFile> file = read(object, bytes_in(object)).map_error(in_file);
@@ -227,7 +227,7 @@ class FileChange {
   }
 
   void carry_out(const Call& call, std::string_view body) {
-    const std::pair sent{call.caller.name, control::key_of(body)};
+    const Sent sent{call.caller.name, call.text("may_have_ended"), control::key_of(body)};
     if (last_ && last_sent_ == sent && last_->base == service_.version) return send(call, last_);
     const auto work = [make_plan = planner(call, body, false)](const LivePlant& plant) {
       Planned planned = make_plan(plant);
@@ -245,11 +245,13 @@ class FileChange {
   }
 
  private:
-  using Sent = std::pair<std::string, std::uint64_t>;  ///< the caller, and a digest of the body
+  /// The caller, its `may_have_ended`, and a digest of the body.
+  using Sent = std::tuple<std::string, std::string, std::uint64_t>;
 
   std::function<Planned(const LivePlant&)> planner(const Call& call, std::string_view body, bool is_preview) const {
-    return [read = read_, caller = call.caller, text = std::make_shared<std::string>(body),
-            is_preview](const LivePlant& plant) { return plan(read, caller, *text, plant, is_preview); };
+    return [read = read_, head = Call{.parameters = call.parameters, .caller = call.caller},
+            text = std::make_shared<std::string>(body),
+            is_preview](const LivePlant& plant) { return plan(read, head, *text, plant, is_preview); };
   }
 
   void send(const Call& call, const std::shared_ptr<FileSteps>& steps) const {

@@ -40,6 +40,8 @@ tl::unexpected<Error> no_answer(const http::Client& client, const Error& why) {
   return fail("no controller answers ({}); {}", why.message, remedy_for(client.last_failure()));
 }
 
+constexpr std::string_view kOutcomeUnknown = "outcome-unknown";
+
 std::string code_in(const http::Response& answer) {
   const Json body = Json::parse(answer.body, nullptr, false);
   return body.contains("code") && body["code"].is_string() ? body["code"].get<std::string>() : "";
@@ -240,6 +242,7 @@ Result<http::Response> ControllerClient::persist(http::Request request, const Am
     const int status = response ? response->status : 0;
     if (status == 200 || status == 202) last_to_answer_ = next;
     if (response && status != 202 && status != 307 && status != 503) return response;
+    if (status == 503 && code_in(*response) == kOutcomeUnknown) return response;
     if (!response && Clock::now() - sent >= patience) patience += 200ms;
 
     if (status == 202 && Clock::now() >= deadline) return response;
@@ -373,6 +376,8 @@ Result<Exit> ControllerClient::change(const std::string& method, const std::stri
   const Clock::time_point began = Clock::now();
   const Result<http::Response> response =
       persist({method, target, {{"content-type", "application/json"}}, api::text_of(body)}, amend);
+  if (response && code_in(*response) == kOutcomeUnknown)
+    return unknown(id, error_in(*response) + ". Check the patch, and send a new request if need be");
   if (!response || response->status == 503) {
     return unknown(id, fmt::format("{}. It may yet take effect: to be sure, send it again with --id {}",
                                    response ? error_in(*response) : response.error().message, id));

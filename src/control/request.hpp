@@ -247,6 +247,7 @@ enum class Wait : std::uint8_t {
   sides_changed,   ///< the show or its routes have changed since the client exported them
   unheard_routes,  ///< an unheard receiver may have routes that the apply would remove
   forked_keepers,  ///< too few keepers run the controller's side of a fork
+  lost_outcome,    ///< only a box that has left the show could tell how it ended, so its client stops waiting
 };
 
 /// How a request stands at one of its receivers.

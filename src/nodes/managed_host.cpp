@@ -201,8 +201,9 @@ DeviceConfig ManagedHost::device_config(const control::NodeSettings& settings) c
   }
   if (settings.has_controller) {
     const control::ShowVersion saved = client_.is_saved() ? settings.show.version : 0;
-    config.keeper = {{settings.uid, addresses_.peers(), settings.outputs, settings.file_routes, settings.show, saved},
-                     &addresses_};
+    config.keeper = {
+        {settings.uid, addresses_.peers(), settings.outputs, settings.file_routes, settings.show, saved, settings.name},
+        &addresses_};
   } else {
     for (const control::FileRoute& each : settings.file_routes) config.routes.push_back(each.route);
   }
@@ -255,6 +256,7 @@ std::string ManagedHost::routes_prefix(Uid show, Uid node) { return fmt::format(
 void ManagedHost::start(const control::NodeSettings& settings) {
   stop();
   if (former_) platform_.reporter.place_changed(settings.uid, settings.timing.identity);
+  disk_.routes.show_others(fmt::format("{:08x}/", settings.show.uid), control::InheritedReceipts::kPrefix);
   disk_.routes.mount(routes_prefix(settings.show.uid, settings.uid));
   if (link_disk_) link_disk_->settings.mount("");
   if (is_grandmaster_) {

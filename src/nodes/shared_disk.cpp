@@ -25,7 +25,11 @@ void SharedDisk::Part::mount(std::string prefix) {
 void SharedDisk::Part::tell_opened() {
   platform::DiskOpened opened;
   for (const auto& [key, value] : *whole_.contents_) {
-    if (key.starts_with(*prefix_)) opened.contents[key.substr(prefix_->size())] = value;
+    if (key.starts_with(*prefix_)) {
+      opened.contents[key.substr(prefix_->size())] = value;
+    } else if (others_ && key.starts_with(others_->first)) {
+      opened.contents[others_->second + key.substr(others_->first.size())] = value;
+    }
   }
   events_.emplace_back(std::move(opened));
 }

@@ -19,6 +19,8 @@ class SharedDisk {
 
     /// For a new user, who is told that the disk has opened and hears nothing of the last user's commit.
     void mount(std::string prefix);
+    /// From the next mount on, it can also read the other keys that begin with `prefix`, with `alias` in place of that.
+    void show_others(std::string prefix, std::string alias) { others_.emplace(std::move(prefix), std::move(alias)); }
 
     void commit(Transaction transaction, LocalTime now) override;
     std::optional<platform::DiskEvent> poll(LocalTime now) override;
@@ -30,6 +32,7 @@ class SharedDisk {
 
     SharedDisk& whole_;
     std::optional<std::string> prefix_;
+    std::optional<std::pair<std::string, std::string>> others_;
     std::optional<Transaction> waiting_;
     std::deque<platform::DiskEvent> events_;
   };

@@ -65,8 +65,10 @@ def test_an_adopted_box_can_be_patched(tmp_path):
         plug_in(plant, api, "guest", "wedge-3")
         lost = plant.ask("box", "adopt", "guest", "--kind", "amplifier", "--switch", "cor")
         assert lost.returncode == 2 and 'no red switch is named "cor-red"' in lost.stdout + lost.stderr
-        done = plant.ask("box", "adopt", "guest", "--as", "side-fill", "--kind", "amplifier", "--switch", "core", "--outputs", 2)
+        done = plant.ask("box", "adopt", "guest", "--as", "side-fill", "--kind", "amplifier", "--switch", "core", "--outputs", 2, "--id", "new")
         assert done.returncode == 0, done.stdout + done.stderr
+        other = plant.ask("box", "adopt", "guest", "--as", "side-fill", "--kind", "amplifier", "--switch", "core", "--outputs", 8, "--id", "new")
+        assert other.returncode == 2 and "its id has been used" in other.stderr
         api.acknowledged(add("keys", "side-fill"))
         assert api.get("/boxes")["boxes"] == []
         assert not plant.harmed("array")

@@ -312,12 +312,17 @@ TEST_P(ALeaderThatNeverHeardARack, DropsWhatWaitedForItIfTheStandbyHasPatchedItS
 
 INSTANTIATE_TEST_SUITE_P(Seconds, ALeaderThatNeverHeardARack, testing::Values(0, 37));
 
-TEST_F(ALeaderWithARival, ThatItNeverHeardUndoesNoneOfItsWorkAfterShowTimeWentBack) {
+/// The parameter is whether it has lost its store.
+class ALeaderThatRestartsBeyondASplit : public ALeaderWithARival, public testing::WithParamInterface<bool> {};
+
+TEST_P(ALeaderThatRestartsBeyondASplit, UndoesNoneOfTheOthersWorkAfterShowTimeWentBack) {
   desk(0).submit(first_try("first", Patch{{add(0, 0, 3)}}));
   model.run_for(1s);
   const std::set<NodeId> far{0, model.controller(1).id};
   model.is_lost = [&](const Model::Datagram& it) { return far.contains(it.from) != far.contains(it.to); };
   model.refounded_by -= 37s;
+  model.controller(0).power_off();
+  if (GetParam()) model.store().contents = {};
   for (Model::Node* node : {&model.node(0), &model.controller(0), &model.controller(1)}) node->reboot();
   model.run_for(1s);
   command(1);
@@ -333,6 +338,8 @@ TEST_F(ALeaderWithARival, ThatItNeverHeardUndoesNoneOfItsWorkAfterShowTimeWentBa
   model.run_for(6s);
   EXPECT_THAT(model.node(0).playing(), testing::IsEmpty());
 }
+
+INSTANTIATE_TEST_SUITE_P(Stores, ALeaderThatRestartsBeyondASplit, testing::Bool());
 
 TEST_F(ALeaderWithARival, HasNoDoubtOnceThatHasBeenStopped) {
   model.controller(1).power_off();

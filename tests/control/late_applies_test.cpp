@@ -345,6 +345,18 @@ TEST_F(ARecordedSuccess, StandsThoughOneRackCanNoLongerTakeIt) {
   EXPECT_EQ(retry(patch).outcome, Outcome::acknowledged);
 }
 
+TEST_F(WithKeepersAway, AnEditThatALeaderHasInheritedGoesAheadOnceTheyAreNamedAsOff) {
+  cut({0});
+  const Reply patch = ask(swap(0, 0, 7));
+  cut({2, 3});
+  model.controller().reboot();
+  cut({0}, false);
+  ASSERT_EQ(outcome_after(5s, patch), Outcome::pending);
+  EXPECT_EQ(ask(Patch{.edits = {add(1, 4, 1)}, .together = true}).outcome, Outcome::acknowledged) << "at another rack";
+  ask_until_available(request(ApplyShow{.file = model.file, .switched_off = {"*"}}));
+  EXPECT_EQ(outcome_after(2s, patch), Outcome::acknowledged);
+}
+
 TEST_F(WithKeepersAway, AnOldStoreDoesNotGiveABlankRackAPatchThatAnotherHasRefused) {
   cut({0});
   Request patch = request(swap(0, 0, 7));
@@ -356,11 +368,13 @@ TEST_F(WithKeepersAway, AnOldStoreDoesNotGiveABlankRackAPatchThatAnotherHasRefus
   ASSERT_EQ(ask(remove(0, 0)).outcome, Outcome::acknowledged);
   ASSERT_EQ(retry(patch).outcome, Outcome::refused);
 
-  // The rack is heard a moment before the keepers.
+  // The rack is heard long before the keepers.
   cut({2, 3});
   reboot_with(model.node(0), {});
   reboot_with(model.controller(), first_store);
-  model.run_for(1s);
+  model.on_tick = [&] { ASSERT_THAT(playing(0), testing::Not(testing::Contains(stereo(0, 7)))); };
+  model.run_for(20s);
+  EXPECT_THAT(desk().reply(patch.id).value().reason, HasSubstr("--switched-off"));
   heal();
   EXPECT_EQ(retry(patch).outcome, Outcome::refused);
   EXPECT_THAT(playing(0), testing::Not(testing::Contains(stereo(0, 7))));

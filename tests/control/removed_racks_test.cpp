@@ -53,13 +53,42 @@ TEST_F(APatchAtARackThatAnotherLeaderRemoved, KeepsItsOutcomeThoughTheRackReport
   EXPECT_EQ(retry(patch), Outcome::acknowledged);
 }
 
-TEST_F(APatchAtARemovedRack, IsNotSaidNeverToHaveRunIfTheRackHasGoneForGood) {
-  model.run_for(5s);
-  EXPECT_EQ(retry(patch), Outcome::superseded);
-  EXPECT_THAT(ask(patch).reason, HasSubstr("may have taken an earlier try"));
+TEST_F(APatchAtARemovedRack, GetsNoOtherOutcomeIfTheRackHasGoneAndItsClientIsToldToStopWaiting) {
+  for (const Contents& store : {Contents{}, model.store().contents}) {
+    reboot_with(model.controller(), store);
+    model.run_for(5s);
+    EXPECT_EQ(retry(patch), Outcome::unavailable);
+    EXPECT_TRUE(ask(patch).wait == Wait::lost_outcome);
+    EXPECT_THAT(ask(patch).reason, HasSubstr("cannot be known"));
+  }
+  model.node(0).cut = {};
+  model.run_for(2s);
+  EXPECT_EQ(retry(patch), Outcome::acknowledged);
+}
+
+TEST_F(AtTheDesk, ARetryThatWaitsForADeadRackAfterALostStoreIsNotSupersededByItsRemoval) {
+  Request patch = request(add(0, 4, 1));
+  patch.ticket = desk().ticket();
+  ASSERT_EQ(ask(patch).outcome, Outcome::acknowledged);
+  model.node(0).power_off();
   reboot_with(model.controller(), {});
   model.run_for(5s);
-  EXPECT_EQ(retry(patch), Outcome::superseded);
+  patch.ticket = desk().submit(patch).ticket;
+  ASSERT_EQ(ask(patch).outcome, Outcome::pending);
+  const Blob file = model.edited_file([](Plant& plant) {
+    plant.devices[0].removed = true;
+    plant.devices[0].outputs = 0;
+    plant.devices[0].feeds.clear();
+  });
+  ASSERT_EQ(ask(ApplyShow{.file = file, .may_remove = {"*"}, .switched_off = {rack(0)}}, 3s).outcome,
+            Outcome::acknowledged);
+  for (int restarts = 0; restarts < 2; ++restarts) {
+    patch.ticket = desk().submit(patch).ticket;
+    const Reply reply = ask(patch);
+    EXPECT_TRUE(reply.wait == Wait::lost_outcome) << restarts << ": " << reply.reason;
+    model.controller().reboot();
+    model.run_for(5s);
+  }
 }
 
 TEST_F(APatchAtARemovedRack, IsRefusedAtItsFirstTry) {

@@ -85,6 +85,61 @@ TEST_F(LateRetries, AreKnownAfterTheLogHasDroppedThem) {
   expect_both_are_known();
 }
 
+TEST_F(LateRetries, DoNotRunAgainWithAnyTicketOnceTheLogAndTheRackHaveBothDroppedThem) {
+  Request again = added;
+  const Ticket first = desk().ticket();
+  bury_under(10'100);
+  ASSERT_FALSE(desk().reply(added.id));
+  ASSERT_FALSE(model.node(0).agent->table().receipt(key_of(added.id)));
+  again.ticket = first;
+  EXPECT_EQ(ask(again).outcome, Outcome::unavailable);
+  for (const std::optional<Ticket> ticket : {std::optional(desk().ticket()), std::optional<Ticket>()}) {
+    again.ticket = ticket;
+    EXPECT_EQ(ask(again).outcome, Outcome::acknowledged);
+  }
+  model.run_for(1s);
+  EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});
+}
+
+/// Rack 1 has missed a request that rack 0 took, and the store has lost it.
+class AHalfTakenRequest : public AtTheDesk {
+ protected:
+  void lose_half_of(const Request& asked) {
+    model.node(1).cut = {true, true};
+    ask(asked);
+    reboot_with(model.controller(), {});
+    model.node(1).cut = {};
+    model.run_for(3s);
+  }
+};
+
+TEST_F(AHalfTakenRequest, DoesNotUndoALaterApply) {
+  const Request both = request(Patch{{add(0, 4, 1), add(1, 4, 1)}});
+  lose_half_of(both);
+  const Blob file = model.edited_file([](Plant& it) { it.devices[1].feeds.push_back(stereo(4, 2)); });
+  ASSERT_EQ(ask(ApplyShow{.file = file}, 2s).outcome, Outcome::acknowledged);
+  EXPECT_EQ(ask(both).outcome, Outcome::superseded);
+  EXPECT_EQ(playing(1), (Feeds{stereo(0, 0), stereo(4, 2)}));
+}
+
+TEST_F(AHalfTakenRequest, IsFinishedAfterAnApplyOfOtherOutputs) {
+  const Request both = request(Patch{{add(0, 4, 1), add(1, 4, 1)}});
+  lose_half_of(both);
+  const Blob file = model.edited_file([](Plant& it) { it.devices[1].feeds.push_back(stereo(6, 2)); });
+  ASSERT_EQ(ask(ApplyShow{.file = file}, 2s).outcome, Outcome::acknowledged);
+  EXPECT_EQ(ask(both).outcome, Outcome::acknowledged);
+}
+
+TEST_F(AHalfTakenRequest, OfASceneGivesWayOnlyToALaterSaveOfThatScene) {
+  for (const auto& [later, outcome] : {std::pair("other", Outcome::acknowledged), {"act", Outcome::superseded}}) {
+    ask(SaveScene{"act", {}, std::vector{add(0, 2, 1), add(1, 2, 1)}});
+    const Request recall = request(RecallScene{"act"});
+    lose_half_of(recall);
+    ASSERT_EQ(ask(SaveScene{later, {}, std::vector{add(0, 2, 2), add(1, 2, 2)}}).outcome, Outcome::acknowledged);
+    EXPECT_EQ(ask(recall, 1s).outcome, outcome) << later;
+  }
+}
+
 TEST_F(LateRetries, AreAcknowledgedIfTheyAreStillInForce) {
   const Request standing = request(add(0, 6, 3));
   ask(standing);

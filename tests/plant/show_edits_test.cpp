@@ -305,13 +305,15 @@ TEST_F(AnOldStoresPatch, KeepsItsWordThoughNoDeviceShowsThatStoreToBeOld) {
 
 TEST_F(ShowEdits, APatchForADeadReceiverEndsWithItsRemovalAfterARestartOrALostStore) {
   write("none.toml", {{R"(["amp", "wedge"])", R"("amp")"}});
-  for (const char* disk : {"kept", "empty"}) {
+  // An empty store cannot know that the rack never took it.
+  for (const auto& [disk, ending] :
+       {std::pair("kept", control::Outcome::superseded), std::pair("empty", control::Outcome::unavailable)}) {
     const Rehearsal run = play(fmt::format(R"({{ at = "2s", do = "power-off", node = "wedge" }},
       {{ at = "2.5s", do = "add-route", node = "wedge", stream = "talkback", output = 3 }},
       {{ at = "3s", for = "100ms", do = "power-off", node = "control", disk = "{}" }},
       {{ at = "7s", do = "apply-show", file = "none.toml", remove_routes = true, switched_off = true }})",
                                            disk));
-    EXPECT_THAT(outcomes(run), testing::UnorderedElementsAre(control::Outcome::superseded, kAcknowledged)) << disk;
+    EXPECT_THAT(outcomes(run), testing::UnorderedElementsAre(ending, kAcknowledged)) << disk;
   }
 }
 

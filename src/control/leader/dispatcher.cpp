@@ -152,7 +152,7 @@ std::size_t Dispatcher::send_mail(Mirror& mirror, LocalTime now) {
   auto* ops = std::get_if<proto::Ops>(&message);
   if (const Mailbox::Entry* next = mirror.next_to_clear(); ops && next && next->inherited) {
     if (next->awaits_timer) ops->set_has_more(timer_.awaits_only_time());
-    if (!next->awaits_timer && gate_.awaits_keepers(*next, now)) ops->set_has_more(true);
+    if (!next->awaits_timer && gate_.awaits_keepers(*next)) ops->set_has_more(true);
   }
   const std::size_t sent = sender_.send(receiver, message);
   // A long message is paced, and has only begun to leave.

@@ -45,7 +45,9 @@ std::vector<const Mirror*> Freshness::those_that_may_have_more() const {
 
 // ---- Other leaders
 
-void Freshness::note_cut_off(bool is_cut_off, LocalTime now) {
+void Freshness::note_cut_off(bool may_have_rival, bool hears_keepers, LocalTime now) {
+  may_have_rival_ = may_have_rival;
+  const bool is_cut_off = may_have_rival && !hears_keepers;
   std::erase_if(beyond_a_split_, [this](Uid uid) {
     return !mirrors_.at(uid).may_have_changed_leader() || mirrors_.at(uid).device().removed;
   });
@@ -64,7 +66,6 @@ std::set<Uid> Freshness::doubt_the_silent(LocalTime now) {
   for (auto& [uid, mirror] : mirrors_) {
     if (mirror.link().heard_since(contact_review_at_ - kSoonestTakeover)) continue;
     mirror.note_lost_contact();
-    if (mirror.mailbox().has_changes()) awaited_while_cut_off_.insert(uid);
     has_lost_contact_ |= mirror.may_have_changed_leader();
     silent.insert(uid);
   }

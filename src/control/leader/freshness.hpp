@@ -36,15 +36,15 @@ class Freshness {
   // ---- Other leaders
 
   /// This leader is cut off while it does not hear most keepers, in a plant that another controller could lead.
-  void note_cut_off(bool is_cut_off, LocalTime now);
+  void note_cut_off(bool may_have_rival, bool hears_keepers, LocalTime now);
   /// The leader is cut off too from then until it hears the receivers that are silent meanwhile.
   void note_lost_rival(LocalTime now);
   /// Whether a controller with another store is running, or has just fallen silent.
   void note_rival(bool has_rival) { has_rival_ = has_rival; }
   bool is_cut_off() const { return is_cut_off_; }
   bool may_be_with_a_rival(const Mirror& mirror, LocalTime now) const;
-  /// Whether changes waited for that receiver while another leader may have had it.
-  bool was_awaited_while_cut_off(Uid receiver) const { return awaited_while_cut_off_.contains(receiver); }
+  /// Whether the show has another controller, which may lead beyond a split without this leader's knowing.
+  bool may_have_rival() const { return may_have_rival_; }
 
   // ---- The store
 
@@ -74,11 +74,11 @@ class Freshness {
   mutable std::vector<const Mirror*> unsettled_;
 
   bool is_cut_off_ = false;
+  bool may_have_rival_ = false;
   bool has_rival_ = false;
   bool has_lost_contact_ = false;  ///< with a receiver, while cut off, since the store last proved old
   LocalTime contact_review_at_;
   std::set<Uid> beyond_a_split_;  ///< these may be with a controller that has another store
-  std::set<Uid> awaited_while_cut_off_;
 
   bool knows_store_is_old_ = false;
   bool has_fetched_show_ = false;

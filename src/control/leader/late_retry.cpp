@@ -28,6 +28,15 @@ bool is_later(const Receipt& other, const Mailbox::Entry& retry, const Mirrors& 
   return !is_earlier && other.version() > retry.first_tried;
 }
 
+/// Whether `other` may be of the save or the deletion of a scene that `op` needs. Older receipts name no scene.
+bool may_share_a_scene(const Receipt& other, const proto::Op& op) {
+  if (!other.outputs().empty() || other.settings() != 0 || other.has_at() || other.result() == Receipt::SUPERSEDED)
+    return false;
+  if (op.has_patch()) return op.patch().restores();
+  const std::string& scene = op.has_save() ? op.save().scene() : op.has_recall() ? op.recall() : op.erase();
+  return other.scene() == 0 || other.scene() == key_of(scene);
+}
+
 }  // namespace
 
 bool is_overtaken(const Mailbox::Entry& retry, const Mirror& mirror, const Mirrors& mirrors, const Plant& plant) {
@@ -51,7 +60,7 @@ bool is_overtaken(const Mailbox::Entry& retry, const Mirror& mirror, const Mirro
       const proto::Cue* cue = draft.cue(it.request());
       // A cue that is still scheduled keeps its own place, and a receipt outside its list only bears witness.
       if (it.result() != Receipt::REFUSED && it.withdraws() == 0 && it.withdrawn_by() == 0 &&
-          !(cue && cue->scheduled()) && is_listed(*table, it))
+          !(cue && cue->scheduled()) && (is_of_a_version(it) || is_listed(*table, it)))
         taken.emplace(it.version(), it);
     }
   }
@@ -66,10 +75,7 @@ bool is_overtaken(const Mailbox::Entry& retry, const Mirror& mirror, const Mirro
       patched[output] = true;
   }
   for (const auto& [version, other] : taken) {
-    // A receipt does not name its scene, so the save or deletion of any counts.
-    const bool is_of_a_scene =
-        other.outputs().empty() && other.settings() == 0 && !other.has_at() && other.result() != Receipt::SUPERSEDED;
-    const bool clashes = (is_of_a_scene && (!op.has_patch() || op.patch().restores())) ||
+    const bool clashes = may_share_a_scene(other, op) ||
                          (op.has_save() && !op.save().has_routes() && !other.outputs().empty()) ||
                          lists_any(other, patched) || has_changed_settings(other, before, after);
     if (!clashes) continue;

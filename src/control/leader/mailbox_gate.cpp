@@ -30,12 +30,12 @@ MailboxGate::MailboxGate(const Plant& plant, const Mirrors& mirrors, const Serve
       links_(links),
       refusals_(refusals) {}
 
-bool MailboxGate::awaits_keepers(const Mailbox::Entry& entry, LocalTime now) const {
-  return may_be_refused(entry) && refusals_.is_asking_keepers(now);
+bool MailboxGate::awaits_keepers(const Mailbox::Entry& entry) const {
+  return may_be_refused(entry) && refusals_.is_asking_keepers();
 }
 
-bool MailboxGate::awaits_keepers(const Mailbox& mailbox, LocalTime now) const {
-  return refusals_.is_asking_keepers(now) &&
+bool MailboxGate::awaits_keepers(const Mailbox& mailbox) const {
+  return refusals_.is_asking_keepers() &&
          std::ranges::any_of(mailbox.entries(), may_be_refused, &Mailbox::Entries::value_type::second);
 }
 
@@ -73,7 +73,7 @@ void MailboxGate::clear_entries(Mirror& mirror, LocalTime now) {
     if (!doubt_of_names(next->op).empty() && std::ranges::none_of(mirror.mailbox().entries(), is_urgent)) return;
     // Its place among the armed changes must be known first.
     if (next->undated && !time_.show_time(now) && mirror.table().has_rows(Table::Kind::kCue)) return;
-    if (awaits_keepers(*next, now)) return;
+    if (awaits_keepers(*next)) return;
     const bool was_admitted = next->admitted;
     const std::optional<Result<>> room = was_admitted ? Result<>() : admit(mirror, *next, now);
     if (!room) return;
@@ -103,6 +103,7 @@ std::string MailboxGate::waits_for(const Mirror& mirror, LocalTime now) const {
   if (mirror.mailbox().has_unsaved()) return "the controller has not saved it yet";
   const Mailbox::Entry* next = mirror.next_to_clear();
   if (std::string doubt = next ? doubt_of_names(next->op) : ""; !doubt.empty()) return doubt;
+  if (next && awaits_keepers(*next)) return kAsksKeepers;
   if (next && !next->admitted) {
     const LinkRoom::Room room = links_.room_for({{mirror.device().uid, mirror.streams_of(next->op)}});
     if (!room.unheard) return room.unheard.error().message;

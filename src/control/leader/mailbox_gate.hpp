@@ -10,12 +10,16 @@
 
 namespace corvane::control {
 
+inline constexpr char kAsksKeepers[] =
+    "the controller is asking the show's keepers; if most of them are off, switch them on, or run `corvane show apply "
+    "FILE --switched-off '*'`";
+
 /// The refusals that other stores' leaders have left with the keepers.
 class RecordedRefusals {
  public:
   virtual ~RecordedRefusals() = default;
-  /// True while a new leader expects to read the outcomes that the keepers hold.
-  virtual bool is_asking_keepers(LocalTime now) const = 0;
+  /// True until a new leader has read the outcomes that the keepers hold, or the crew has named those as off.
+  virtual bool is_asking_keepers() const = 0;
   /// Another store may have refused the request of `op`, and left that with the keepers.
   virtual std::optional<proto::Op::End> recorded_refusal(const proto::Op& op, LocalTime now) const = 0;
 };
@@ -32,9 +36,9 @@ class MailboxGate {
   void clear_entries(Mirror& mirror, LocalTime now);
 
   /// Whether the entry waits until the keepers have said if another store refused it.
-  bool awaits_keepers(const Mailbox::Entry& entry, LocalTime now) const;
+  bool awaits_keepers(const Mailbox::Entry& entry) const;
   /// The same, for any entry.
-  bool awaits_keepers(const Mailbox& mailbox, LocalTime now) const;
+  bool awaits_keepers(const Mailbox& mailbox) const;
   /// What `op` waits for on account of its names, if anything.
   std::string doubt_of_names(const proto::Op& op) const;
   /// Why that receiver has not taken its entries, for people.

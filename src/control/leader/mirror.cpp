@@ -88,7 +88,7 @@ void Mirror::follow(Plant::Device device) {
 }
 
 void Mirror::note_old_store() {
-  if (has_been_live() || sessions_.may_be_old() || device_.outputs == 0) return;
+  if (has_been_live() || sessions_.may_be_old() || (device_.outputs == 0 && !device_.removed)) return;
   sessions_.set_may_be_old(true);
   ++revision_;
 }

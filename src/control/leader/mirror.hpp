@@ -73,6 +73,8 @@ class Mirror {
   bool is_responsive(LocalTime now) const;
   /// It has not been heard, and may have routes, cues and scenes that the store is known to have lost.
   bool is_in_doubt() const { return sessions_.may_be_old() && device_.outputs > 0; }
+  /// It has left the show unheard, and the store is known to have lost some of its history.
+  bool may_lack_receipts() const { return device_.removed && !has_been_live() && sessions_.may_be_old(); }
   void note_old_store();
   /// This leader has not heard it. An old store looks like a current one, so it may hold more than its mirror.
   bool may_have_more() const { return device_.outputs > 0 && !has_been_live() && (!is_new_ || is_in_doubt()); }

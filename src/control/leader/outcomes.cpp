@@ -70,6 +70,12 @@ Refusal refusal_in(const Receipt& receipt) {
   return refusal != Refusal::none && makes_sense(refusal) ? refusal : Refusal::invalid;
 }
 
+Reply reply_of(const Receipt& receipt) {
+  return {.outcome = outcome_of(receipt),
+          .refusal = receipt.result() == Receipt::REFUSED ? refusal_in(receipt) : Refusal::none,
+          .reason = receipt.reason()};
+}
+
 Outcomes::Outcomes(Receivers& receivers, ShowLeader& show, std::vector<Event>& events, Random random)
     : receivers_(receivers), show_(show), events_(events), random_(random), ticket_(random_.next() | 1) {}
 
@@ -122,8 +128,8 @@ Reply Outcomes::tell(const RequestLog& log, const Entry& entry, LocalTime now) c
   drop_those_with_no_part(reply);
   if (const std::optional<Progress> show = awaited_show(entry, show_, now)) reply.receivers.push_back(*show);
   const auto waiting = std::ranges::find(reply.receivers, Outcome::pending, &Progress::outcome);
-  const bool lacks_only_keepers = waiting == reply.receivers.end() && awaits_keepers(log, entry, now);
-  const char* of_keepers = entry.awaits_keepers ? kAwaitsKeepers : "the controller is asking the show's keepers";
+  const bool lacks_only_keepers = waiting == reply.receivers.end() && awaits_keepers(log, entry);
+  const char* of_keepers = entry.awaits_keepers ? kAwaitsKeepers : kAsksKeepers;
   if (reply.order == 0) {
     if (lacks_only_keepers) return {reply.id, {}, reply.refusal, of_keepers};
     const std::string who = waiting == reply.receivers.end() ? "a receiver" : waiting->receiver;
@@ -141,6 +147,17 @@ Reply Outcomes::tell(const RequestLog& log, const Entry& entry, LocalTime now) c
                            : "the other receivers are saving its receipt";
   }
   return reply;
+}
+
+void Outcomes::note_try(RequestKey request, std::uint64_t digest) const {
+  for (const Entry* entry : {accepted_.find(request, digest), refused_.find(request, digest)}) {
+    if (entry) RequestLog::note_ticket(*entry, ticket_);
+  }
+}
+
+std::optional<Reply> Outcomes::evicted_outcome(RequestKey request, std::uint64_t digest) const {
+  const std::optional<Reply> accepted = accepted_.evicted_outcome(request, digest);
+  return accepted ? accepted : refused_.evicted_outcome(request, digest);
 }
 
 bool Outcomes::is_taken(RequestKey request, std::uint64_t digest) const {
@@ -168,13 +185,20 @@ void Outcomes::note_retry(RequestKey request) {
   retried_in_order_.pop_front();
 }
 
+const RequestLog::Entry& Outcomes::append(RequestLog& log, Entry entry) {
+  const Entry& added = log.add(std::move(entry));
+  RequestLog::note_ticket(added, ticket_);
+  if (log.take_eviction_under(ticket_)) ticket_ = random_.next() | 1;
+  return added;
+}
+
 Reply Outcomes::add(Entry entry, bool has_ticket, LocalTime now) {
   const Key key{key_of(entry.reply.id), entry.digest};
   // The entry of a try that was forgotten must not be answered too.
   if (const Found earlier = find_open(key); earlier.entry) earlier.edit().receivers.clear();
   RequestLog& log = entry.reply.refusal == Refusal::none ? accepted_ : refused_;
   entry.awaits_keepers = !is_recorded(entry) && is_retry(key.first) && receivers_.freshness().store_has_gone_back();
-  const Entry& added = log.add(std::move(entry));
+  const Entry& added = append(log, std::move(entry));
   if (has_ticket) ticketed_.insert(key);
   stirred_.insert(key);
   Reply reply = tell(log, added, now);
@@ -210,7 +234,7 @@ void Outcomes::on_recorded(RequestKey request, std::uint64_t digest, Reply reply
 void Outcomes::list_if_half_done(const Found& found) {
   const Entry& entry = *found.entry;
   if (found.log != &refused_ || !entry.is_half_done || entry.reply.outcome != Outcome::superseded) return;
-  accepted_.add({entry.reply, entry.time, entry.who, entry.what, entry.digest});
+  append(accepted_, {entry.reply, entry.time, entry.who, entry.what, entry.digest});
 }
 
 Outcomes::Found Outcomes::find_open(Key key) {
@@ -344,9 +368,7 @@ void Outcomes::on_moved(RequestKey request, std::uint64_t digest, media::SampleT
   if (found.entry && found.entry->reply.at != at) found.edit().reply.at = at;
 }
 
-bool Outcomes::is_asking_keepers(LocalTime now) const {
-  return !show_.has_read_keepers() && show_.boxes().has_just_opened(now);
-}
+bool Outcomes::is_asking_keepers() const { return !show_.has_read_keepers(); }
 
 std::optional<proto::Op::End> Outcomes::recorded_refusal(const proto::Op& op, LocalTime now) const {
   const std::optional<Reply> recorded = std::as_const(show_).applies().lookup(op.request(), op.digest(), now);
@@ -386,10 +408,13 @@ void Outcomes::review(Key key, LocalTime now) {
   if (is_recorded(*found.entry)) return give_up(found, kForgotten);
   if (std::string lost = review_parts(key, found, now); !lost.empty()) return give_up(found, std::move(lost));
   const Entry& entry = *found.entry;
-  if (entry.reply.outcome == Outcome::unavailable) found.edit().reply.outcome = Outcome::pending;
+  if (entry.reply.outcome == Outcome::unavailable) {
+    found.edit().reply.outcome = Outcome::pending;
+    watched_.insert(key);  // what it waits for may be a removed receiver, which no report tells of
+  }
   if (std::ranges::count(entry.reply.receivers, Outcome::pending, &Progress::outcome) > 0) return;
   note_doubts(key, found);
-  if (awaits_keepers(*found.log, entry, now) || awaited_show(entry, show_, now)) return void(watched_.insert(key));
+  if (awaits_keepers(*found.log, entry) || awaited_show(entry, show_, now)) return void(watched_.insert(key));
   if (entry.awaits_all && receivers_.freshness().unheard()) return void(awaiting_all_.insert(key));
   awaiting_all_.erase(key);
   if (!entry.awaits_all || !awaits_witness(key, entry, now)) conclude(key, found);
@@ -415,7 +440,7 @@ std::string Outcomes::review_parts(Key key, const Found& found, LocalTime now) {
       // The table that is about to be reported may have its receipt.
       if (mirror.is_live() || !is_near || found.entry->reply.outcome == Outcome::unavailable) lost = kForgotten;
     } else if (mirror.device().removed && !may_yet_be_heard(mirror, now)) {
-      if (mirror.has_been_live() || ticketed_.contains(key)) {
+      if (mirror.has_been_live() || (ticketed_.contains(key) && !(mirror.may_lack_receipts() && is_retry(key.first)))) {
         found.edit().reply.receivers[part] = {mirror.device().name, Outcome::superseded, std::string(kRemoved)};
       } else {
         lost = fmt::format("{} {}", mirror.device().name, kRemovedUnheard);
@@ -448,8 +473,8 @@ void Outcomes::note_doubts(Key key, const Found& found) {
 
 /// Another store may have ended the request, and left the outcome only with the keepers. It may also have done so
 /// since this leader read them.
-bool Outcomes::awaits_keepers(const RequestLog& log, const Entry& entry, LocalTime now) const {
-  if (!entry.awaits_keepers) return log.is_inherited(entry) && is_asking_keepers(now);
+bool Outcomes::awaits_keepers(const RequestLog& log, const Entry& entry) const {
+  if (!entry.awaits_keepers) return log.is_inherited(entry) && is_asking_keepers();
   return !show_.has_read_keepers() || !(std::as_const(show_).applies().can_record() || show_.are_keepers_off());
 }
 

@@ -20,6 +20,9 @@ inline constexpr char kRemovedUnheard[] = "has been removed unheard, and may hav
 /// As a device reports it, which may be any number.
 Refusal refusal_in(const proto::Receipt& receipt);
 
+/// The outcome of a request that had no other receiver.
+Reply reply_of(const proto::Receipt& receipt);
+
 class Outcomes final : public Receivers::Listener {
  public:
   /// It uses neither `receivers` nor `show` yet.
@@ -36,6 +39,11 @@ class Outcomes final : public Receivers::Listener {
 
   /// How a request stands, with what it waits for. Empty if neither log has it.
   std::optional<Reply> reply(RequestKey request, std::optional<std::uint64_t> digest, LocalTime now) const;
+
+  /// The log has answered a try with the present ticket, and copies of that try may follow.
+  void note_try(RequestKey request, std::uint64_t digest) const;
+  /// For a possible repeat of which nothing else has a trace.
+  std::optional<Reply> evicted_outcome(RequestKey request, std::uint64_t digest) const;
 
   /// Whether the id stands for other contents. A refusal leaves it free, once that has been told.
   bool is_taken(RequestKey request, std::uint64_t digest) const;
@@ -60,7 +68,7 @@ class Outcomes final : public Receivers::Listener {
   void on_live(const Mirror& mirror) override;
   void on_forgotten() override;
   void on_moved(RequestKey request, std::uint64_t digest, media::SampleTime at) override;
-  bool is_asking_keepers(LocalTime now) const override;
+  bool is_asking_keepers() const override;
   std::optional<proto::Op::End> recorded_refusal(const proto::Op& op, LocalTime now) const override;
 
   /// Call it when the show has changed.
@@ -83,6 +91,7 @@ class Outcomes final : public Receivers::Listener {
     Entry& edit() const { return log->edit(*entry); }
   };
 
+  const Entry& append(RequestLog& log, Entry entry);
   Found find_open(Key key);
   std::vector<Key> open_keys() const;
   Reply tell(const RequestLog& log, const Entry& entry, LocalTime now) const;
@@ -92,7 +101,7 @@ class Outcomes final : public Receivers::Listener {
   void disarm(const Mirror& mirror, RequestKey target);
   std::string review_parts(Key key, const Found& found, LocalTime now);
   void note_doubts(Key key, const Found& found);
-  bool awaits_keepers(const RequestLog& log, const Entry& entry, LocalTime now) const;
+  bool awaits_keepers(const RequestLog& log, const Entry& entry) const;
   bool awaits_witness(Key key, const Entry& entry, LocalTime now);
   void review(Key key, LocalTime now);
   void conclude(Key key, const Found& found);

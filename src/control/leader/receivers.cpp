@@ -119,7 +119,8 @@ LocalTime Receivers::run(bool may_lead, LocalTime now) {
     const Mirror& mirror = at(receiver);
     const bool awaits_version =
         now < version_sent_by_ && mirror.is_live() && mirror.link().reachable(now) && !version_.is_run_by(mirror);
-    return awaits_version || gate_.awaits_keepers(mirror.mailbox(), now);
+    // Later the others go ahead, and a receiver that still waits for the keepers switches late.
+    return awaits_version || (freshness_.has_just_opened(now) && gate_.awaits_keepers(mirror.mailbox()));
   };
   for (const SceneTimer::Started& scene :
        timer_.run(version_.is_founded() && may_lead ? time_.show_time(now) : std::nullopt, now, sending, is_held_up)) {
@@ -236,12 +237,12 @@ void Receivers::hear(Mirror& mirror, const proto::Hello& hello, LocalTime now) {
   const bool is_old = mirror.hear(hello, now);
   if (is_old && !is_fork) note_old_store();
   if (!is_old && !is_fork) return;
-  // Times say nothing across a jump back. An empty store then takes its entry for the later, unless another leader
-  // may have worked since. A store that has served this receiver knows that one has.
+  // Times say nothing across a jump back. An empty store then takes its entry for the later, but only if the show has
+  // no other controller that could have worked since. A store that has served this receiver knows that one has.
   const std::optional<ShowTime> present = time_.time_despite_slow_reports(now);
   const bool predates_a_jump =
       present && version_at(media::sample_at(*present + kLeastJump)) < hello.head().version() && !mirror.has_served() &&
-      mirror.first_reported_version() == ~Version{} && !freshness_.was_awaited_while_cut_off(receiver);
+      mirror.first_reported_version() == ~Version{} && !freshness_.may_have_rival();
   // What an old store has queued may have run long ago, or come before what another leader has done since.
   const auto is_earlier = [&](const Mailbox::Entry& entry) {
     if (!entry.undated) return is_old && !predates_a_jump && version_at({entry.op.accepted()}) < hello.head().version();

@@ -1,5 +1,6 @@
 #include "control/leader/request_log.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "control/stored.hpp"
@@ -8,9 +9,6 @@ namespace corvane::control {
 namespace {
 
 constexpr std::string_view kPrefixes[] = {"log/", "refused/"};
-
-/// About 10,000 single edits, or 200 scenes of 500 receivers: a few megabytes. A tenth as many refusals.
-constexpr std::size_t kMostWeight[] = {110'000, 11'000};
 
 /// A request whose entries were forgotten may yet be answered from its receipts.
 bool is_open(const RequestLog::Entry& entry) {
@@ -46,7 +44,7 @@ std::size_t RequestLog::load(const Contents& store) {
     std::optional<Entry> entry = from_stored<Entry>(value);
     if (entry && entry->receivers.size() <= entry->reply.receivers.size()) {
       read_older_line(*entry);
-      insert(number, std::move(*entry));
+      note_if_ended(insert(number, std::move(*entry)));
       last_inherited_ = last_stored_ = number;
     } else {
       unsaved_.insert(number);
@@ -56,30 +54,74 @@ std::size_t RequestLog::load(const Contents& store) {
   return damaged;
 }
 
-RequestLog::Entry& RequestLog::insert(std::uint64_t number, Entry entry) {
-  const std::size_t weight = 10 + std::max<std::size_t>(entry.reply.receivers.size(), 1);
+RequestLog::Numbered& RequestLog::insert(std::uint64_t number, Entry entry) {
   numbers_.insert({key_of(entry.reply.id), number});
   if (is_open(entry)) maybe_pending_.insert(number);
-  weight_ += weight;
-  return entries_[number] = Numbered{std::move(entry), number, weight};
+  return entries_[number] = Numbered{std::move(entry), number};
 }
 
 RequestLog::Entry& RequestLog::add(Entry entry) {
   const std::uint64_t number = entries_.empty() ? 1 : entries_.rbegin()->first + 1;
   if (kind_ == Kind::accepted) entry.reply.order = number;
-  for (auto old = entries_.begin(); old != entries_.end() && weight_ > kMostWeight[static_cast<int>(kind_)];) {
-    if (old->second.reply.outcome == Outcome::pending || is_unsaved(old->first)) {
-      ++old;
-      continue;
-    }
-    weight_ -= old->second.weight;
-    numbers_.erase({key_of(old->second.reply.id), old->first});
-    maybe_pending_.erase(old->first);
-    unsaved_.insert(old->first);
-    old = entries_.erase(old);
-  }
+  evict_entries();
+  evict_parts();
   unsaved_.insert(number);
   return insert(number, std::move(entry));
+}
+
+void RequestLog::note_if_ended(Numbered& entry) {
+  if (entry.reply.outcome == Outcome::pending || std::exchange(entry.has_ended, true)) return;
+  ended_.push_back(entry.number);
+  if (entry.reply.receivers.size() > 1)
+    parts_ += with_parts_.emplace_back(entry.number, entry.reply.receivers.size()).second;
+}
+
+/// A request that was given up may have become pending again.
+bool RequestLog::may_evict(const Numbered& entry) const {
+  return entry.reply.outcome != Outcome::pending && !is_unsaved(entry.number);
+}
+
+void RequestLog::evict_entries() {
+  // Room is made for the pending ones, which usually end in a moment, but only for so many.
+  const std::size_t room = std::min(entries_.size() - ended_.size(), capacity_.entries / 10);
+  for (; ended_.size() + room > capacity_.entries; ended_.pop_front()) {
+    Numbered& old = entries_.at(ended_.front());
+    old.has_ended = false;
+    if (!may_evict(old)) continue;
+    const RequestKey request = key_of(old.reply.id);
+    if (old.reply.outcome != Outcome::unavailable)
+      evicted_.push_back({request ^ old.digest, old.reply.outcome, old.reply.refusal});
+    if (evicted_.size() > capacity_.outcomes) evicted_.pop_front();
+    evicted_tickets_.insert(old.ticket);
+    numbers_.erase({request, old.number});
+    maybe_pending_.erase(old.number);
+    unsaved_.insert(old.number);
+    entries_.erase(ended_.front());
+  }
+}
+
+void RequestLog::evict_parts() {
+  for (; parts_ > capacity_.parts || with_parts_.size() > capacity_.entries; with_parts_.pop_front()) {
+    parts_ -= with_parts_.front().second;
+    const auto found = entries_.find(with_parts_.front().first);
+    if (found == entries_.end() || !may_evict(found->second)) continue;
+    Entry& old = found->second;
+    std::vector<Progress> kept;
+    if (!old.reply.receivers.empty() && old.reply.receivers.front().receiver == Progress::kTheShow)
+      kept.push_back(old.reply.receivers.front());
+    old.reply.receivers = std::move(kept);
+    old.receivers = std::vector<Uid>();
+    old.patched = std::vector<ReceiverOutputs>();
+    dated_.insert(found->first);
+  }
+}
+
+std::optional<Reply> RequestLog::evicted_outcome(RequestKey request, std::uint64_t digest) const {
+  const auto found = std::ranges::find(evicted_, request ^ digest, &Evicted::request_and_digest);
+  if (found == evicted_.end()) return std::nullopt;
+  return Reply{.outcome = found->outcome,
+               .refusal = found->refusal,
+               .reason = "that was the outcome of an earlier try, which has left the log"};
 }
 
 const RequestLog::Entry* RequestLog::find(RequestKey request, std::optional<std::uint64_t> digest) const {
@@ -174,6 +216,7 @@ std::vector<Reply> RequestLog::end_save() {
     const auto entry = entries_.find(number);
     if (entry == entries_.end()) continue;
     last_stored_ = std::max(last_stored_, number);
+    note_if_ended(entry->second);
     if (entry->second.reply.outcome != Outcome::pending && !is_unsaved(number)) outcomes.push_back(entry->second.reply);
   }
   return outcomes;

@@ -1,9 +1,11 @@
 // The log of who changed what, which is also the leader's memory of each request's outcome.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/key_value.hpp"
@@ -36,7 +38,16 @@ class RequestLog {
     bool may_have_run = false;    ///< and so has any trace of that try at its receivers
   };
 
-  explicit RequestLog(Kind kind) : kind_(kind) {}
+  /// How much it keeps of the requests that have ended. Pending ones are bounded by their mailboxes, and do not count.
+  struct Capacity {
+    std::size_t entries = 10'000;
+    std::size_t parts = 100'000;     ///< one for each receiver. The oldest entries lose theirs first
+    std::size_t outcomes = 200'000;  ///< of evicted entries, in memory only
+  };
+
+  explicit RequestLog(Kind kind)
+      : RequestLog(kind, kind == Kind::accepted ? Capacity{} : Capacity{1000, 10'000, 20'000}) {}
+  RequestLog(Kind kind, Capacity capacity) : kind_(kind), capacity_(capacity) {}
 
   /// The store's key for an entry. They count from 1, and an accepted request's number is its order.
   std::string key(std::uint64_t number) const;
@@ -46,6 +57,13 @@ class RequestLog {
 
   /// Appends the entry. Finished requests are evicted when the log is full.
   Entry& add(Entry entry);
+
+  /// A copy of the entry's request that has this ticket may be on its way.
+  static void note_ticket(const Entry& entry, Ticket ticket) { static_cast<const Numbered&>(entry).ticket = ticket; }
+  /// Whether an entry with that ticket noted has been evicted since the last call.
+  bool take_eviction_under(Ticket ticket) { return std::exchange(evicted_tickets_, {}).contains(ticket); }
+  /// How an evicted request ended. It is a slow search, so ask only of a possible repeat.
+  std::optional<Reply> evicted_outcome(RequestKey request, std::uint64_t digest) const;
 
   /// The latest with that id and, if it is given, that digest.
   const Entry* find(RequestKey request, std::optional<std::uint64_t> digest = {}) const;
@@ -88,24 +106,39 @@ class RequestLog {
  private:
   struct Numbered : Entry {
     std::uint64_t number = 0;
-    std::size_t weight = 0;
+    bool has_ended = false;  ///< it is in `ended_`
+    mutable Ticket ticket = 0;
+  };
+  struct Evicted {
+    std::uint64_t request_and_digest = 0;
+    Outcome outcome = Outcome::pending;
+    Refusal refusal = Refusal::none;
   };
 
   static std::uint64_t number_of(const Entry& entry) { return static_cast<const Numbered&>(entry).number; }
   bool is_unsaved(std::uint64_t number) const { return unsaved_.contains(number) || saving_.contains(number); }
-  Entry& insert(std::uint64_t number, Entry entry);
+  Numbered& insert(std::uint64_t number, Entry entry);
+  void note_if_ended(Numbered& entry);
+  bool may_evict(const Numbered& entry) const;
+  void evict_entries();
+  void evict_parts();
 
   Kind kind_;
+  Capacity capacity_;
   std::map<std::uint64_t, Numbered> entries_;
   std::set<std::pair<RequestKey, std::uint64_t>> numbers_;
   mutable std::set<std::uint64_t> maybe_pending_;
-  std::size_t weight_ = 0;
+  std::deque<std::uint64_t> ended_;                               ///< in the order of their ends
+  std::deque<std::pair<std::uint64_t, std::size_t>> with_parts_;  ///< likewise, each with how many it has
+  std::size_t parts_ = 0;
+  std::deque<Evicted> evicted_;
+  std::set<Ticket> evicted_tickets_;
   std::uint64_t last_inherited_ = 0;
   std::uint64_t last_stored_ = 0;
   std::set<std::uint64_t> unsaved_;
   std::set<std::uint64_t> saving_;
-  /// The same two, for entries that have only gained a date, or lost a scene's name. Their outcomes may have been told
-  /// already.
+  /// The same two, for entries that have only gained a date, or lost a scene's name or their parts. Their outcomes may
+  /// have been told already.
   std::set<std::uint64_t> dated_;
   std::set<std::uint64_t> dating_;
 };

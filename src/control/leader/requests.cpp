@@ -28,6 +28,13 @@ Reply unless_taken(std::string_view reason, const Mirror& unheard, std::string_v
       fmt::format("{}, unless {} {}, and it has not been heard yet", reason, unheard.device().name, deed));
 }
 
+/// `removed` alone could say how an earlier try ended.
+Reply lost_outcome(const Mirror& removed) {
+  return {.outcome = Outcome::unavailable,
+          .reason = fmt::format("{} {}, so its outcome cannot be known", removed.device().name, kRemovedUnheard),
+          .wait = Wait::lost_outcome};
+}
+
 /// Any receiver may have a part in it, whatever the store knows.
 bool is_for_all(const Request& request) {
   return !std::holds_alternative<Patch>(request.action) && !std::holds_alternative<ApplyShow>(request.action);
@@ -105,6 +112,7 @@ Reply Requests::submit(const Request& request, bool was_sent, const std::string&
   // The retry of an apply renews the crew's word on who is switched off.
   const bool is_renewal = is_logged && is_apply && logged->outcome == Outcome::pending && logged->order > 0;
   if (is_renewal && !is_stale && obstacle.empty()) show_.applies().submit(request, asked.digest, now);
+  if (is_logged && !is_stale) outcomes_.note_try(asked.key, asked.digest);
   if (is_logged) return *logged;
   if (!request.forbidden.empty()) return record(asked, overtaken_by(request.forbidden));
   if (!obstacle.empty() && !is_of_mutes(request)) return unavailable(obstacle);
@@ -120,6 +128,9 @@ Reply Requests::submit(const Request& request, bool was_sent, const std::string&
   const Traces traces = trace(asked);
   if (is_recorded) return outcomes_.add_recorded(entry_for(asked), *recorded, now);
   if (traces.is_found) return resume(asked, traces);
+  if (!request.has_new_id && (!request.is_known_to_be_open() || outcomes_.is_retry(asked.key))) {
+    if (std::optional<Reply> ended = outcomes_.evicted_outcome(asked.key, asked.digest)) return std::move(*ended);
+  }
   if (recorded || traces.is_reused || outcomes_.is_taken(asked.key, asked.digest))
     return reject(asked, {Refusal::id_reused, kIdReused}, false);
   if (is_apply) return apply(asked);
@@ -158,6 +169,7 @@ Requests::Traces Requests::trace(const Try& asked) const {
     if (!receipt) continue;
 
     has_receipt = true;
+    if (receipt->is_inherited() && receipt->result() != Receipt::NO_PART) traces.inherited = reply_of(*receipt);
     traces.accepted = std::min(traces.accepted, receipt->version());
     if (lists.insert(receipt->receivers()).second)
       add_list(receipt->receivers(), mirror.table().receivers(*receipt), by_receipts);
@@ -325,9 +337,13 @@ Reply Requests::resume(const Try& asked, const Traces& traces) {
     const Mirror& mirror = receivers_.at(uid);
     const Receipt* receipt = mirror.receipt(asked.key, asked.digest);
     // Only a client that is still waiting can be told that its request is lost with a receiver that was never heard.
-    if (mirror.device().removed && !mirror.has_been_live() && !asked.request.is_known_to_be_open() &&
-        !(receipt && is_closed(*receipt)))
+    const bool is_in_doubt =
+        !asked.request.is_known_to_be_open() || (mirror.may_lack_receipts() && outcomes_.is_retry(asked.key));
+    if (mirror.device().removed && !mirror.has_been_live() && is_in_doubt && !(receipt && is_closed(*receipt))) {
+      if (listed.size() == 1 && traces.inherited) return *traces.inherited;
+      if (!outcomes_.may_yet_be_heard(mirror, asked.now)) return lost_outcome(mirror);
       return unavailable(fmt::format("{} {}", mirror.device().name, kRemovedUnheard));
+    }
     if (receipt || mirror.mailbox().find(asked.key, asked.digest)) continue;
     if (is_refusal && !mirror.has_been_live() && !mirror.device().removed)
       return unless_taken(traces.ending->reason(), mirror);
@@ -377,10 +393,11 @@ Reply Requests::reject(const Try& asked, const Rejection& rejection, bool is_by_
   const Mirror* gone = nullptr;
   for (const Uid uid : intake_.named_in(asked.request)) {
     const Mirror& mirror = receivers_.at(uid);
+    const bool has_gone = mirror.device().removed && !outcomes_.may_yet_be_heard(mirror, asked.now);
     if (!mirror.has_been_live() && !(mirror.device().removed && asked.request.is_known_to_be_open()))
-      return wait_for(mirror);
+      return has_gone ? lost_outcome(mirror) : wait_for(mirror);
     if (!mirror.has_been_live() && outcomes_.is_retry(asked.key) && rejection.refusal != Refusal::id_reused) {
-      if (outcomes_.may_yet_be_heard(mirror, asked.now)) return wait_for(mirror);
+      if (!has_gone) return wait_for(mirror);
       gone = &mirror;
     }
     if (!mirror.device().removed) *parts[uid].mutable_end() = refusal;
@@ -393,10 +410,7 @@ Reply Requests::reject(const Try& asked, const Rejection& rejection, bool is_by_
   if (is_by_the_show && !show_.is_attached())
     return unavailable(rejection.reason +
                        ", unless the keepers have a later version, and too few of them have been heard");
-  if (gone) {
-    const std::string reason = fmt::format("{}; {} {}", rejection.reason, gone->device().name, kRemovedUnheard);
-    return record(asked, {.outcome = Outcome::superseded, .reason = reason});
-  }
+  if (gone) return lost_outcome(*gone);
   if (asked.was_sent && rejection.refusal != Refusal::id_reused) return record(asked, overtaken_by(rejection.reason));
   Reply refused{{}, Outcome::refused, rejection.refusal, rejection.reason};
   // Each of its receivers would refuse it unasked, since the id has another request's receipt there.

@@ -40,9 +40,10 @@ class Requests {
     std::vector<Uid> listed{};
     std::optional<proto::Op::End> ending{};  ///< for the receivers that lack it, if it was refused or withdrawn
     std::optional<std::int64_t> at{};
-    Version accepted = ~Version{};  ///< the earliest time that is known of it, as a table's version
-    bool is_converted = false;      ///< its receipts count more receivers than are known
-    bool has_lost_list = false;     ///< see unpack_receivers()
+    Version accepted = ~Version{};     ///< the earliest time that is known of it, as a table's version
+    bool is_converted = false;         ///< its receipts count more receivers than are known
+    std::optional<Reply> inherited{};  ///< by the receipt that a box has kept from a node which has been removed
+    bool has_lost_list = false;        ///< see unpack_receivers()
   };
 
   Traces trace(const Try& asked) const;

@@ -184,6 +184,12 @@ void ShowLeader::find_a_show(LocalTime now) {
   const auto own = others_.all().find(first_.digest);
   const bool has_listened = boxes_.has_listened(now);
   if (own != others_.all().end() && others_.all().size() == 1) return found();
+  // A box may hold the copy of a version that it has since left. Blank boxes must not be given the routes of that.
+  const auto is_later = [&](const auto& each) {
+    return !each.second.boxes.empty() && each.second.id.version > preferred->id.version;
+  };
+  if (preferred && preferred->boxes.empty() && std::ranges::any_of(others_.all(), is_later) && !applies_.insists())
+    return;
   if (preferred && (has_listened || 2 * others_.followers(preferred->value->version(), {}, now) > boxes_.places()))
     return start_from(*preferred->value, preferred->id != first_);
 

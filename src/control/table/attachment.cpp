@@ -15,7 +15,7 @@ bool has_changes_beyond(const Table& table, const Table& other) {
   return std::ranges::any_of(table.rows(Table::Kind::kReceipt), [&](const proto::Row* row) {
     const proto::Receipt::Result result = row->receipt().result();
     const bool stands = result == proto::Receipt::DONE || result == proto::Receipt::UNPROTECTED || table.cue(row->id());
-    return stands && !other.receipt(row->id());
+    return stands && !row->receipt().is_inherited() && !other.receipt(row->id());
   });
 }
 

@@ -37,6 +37,7 @@ std::optional<Table> RouteClient::stored_table(const Contents& disk, const std::
 
 void RouteClient::reconfigure(const RouteClientSettings& settings) {
   health_.controllers = settings.controllers;
+  name_ = settings.name;
   player_.configure(settings.outputs, settings.file_routes);
   status().show = settings.show;
   status().saved_show = settings.saved_show;
@@ -84,6 +85,9 @@ void RouteClient::hear(Uid controller, const proto::Grant& grant) {
   attachment_.attach(grant);
   driver_.unsaved_mutes().note_grant(status());
   changes_.tell({.cause = TableCause::other, .key = controller});
+  // Not before the two copies have been compared, where these would count as changes. The first report has them.
+  inherited_.add_to(table_);
+  changes_.note();
   if (player_.lacks_table()) start_up_.wait_again();  // the mailbox follows
   inbox_.begin_session(grant.leader());
   health_.leader = controller;
@@ -205,6 +209,7 @@ void RouteClient::on_opened(const Contents& contents) {
     start_up_.unconfirm();
     note_new_table(TableCause::loaded);
   }
+  inherited_.load(contents, kTablePrefix, name_);
   saver_.on_opened(contents);
   if (!is_behind) driver_.unsaved_mutes().load(saver_.kept_mutes());
   stirred_ = true;

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "control/table/inherited_receipts.hpp"
 #include "control/table/op_runner.hpp"
 #include "control/table/table_saver.hpp"
 
@@ -18,6 +19,7 @@ struct RouteClientSettings {
   std::vector<FileRoute> file_routes;  ///< their silence is reported while the table is blank
   ShowId show{};
   ShowVersion saved_show = 0;
+  std::string name{};
 };
 
 /// A turn is any number of on_*() calls, then run(). A run() with nothing due is cheap.
@@ -99,7 +101,9 @@ class RouteClient {
 
   Random random_;
   ControlTransport transport_;
+  std::string name_;
   Table table_;
+  InheritedReceipts inherited_;
   Attachment attachment_;
   Switcher switcher_;
   TableWait wait_;

@@ -309,6 +309,7 @@ Result<> save(Table& table, const proto::Op& op, Receipt& receipt) {
   }
   table.put(std::move(row));
   receipt.set_result(Receipt::DONE);
+  receipt.set_scene(key_of(scene));
   return {};
 }
 
@@ -316,6 +317,7 @@ Result<> erase(Table& table, const proto::Op& op, Receipt& receipt) {
   const std::string& scene = op.erase();
   return check_unarmed(table, scene, op).map([&] {
     receipt.set_result(table.share(scene) ? Receipt::DONE : Receipt::NO_PART);
+    receipt.set_scene(key_of(scene));
     table.erase(Kind::kShare, key_of(scene));
   });
 }
@@ -402,6 +404,13 @@ void take_show(Table& table, const proto::Op& op, Receipt& receipt) {
   if (patches_file_routes(old, op)) *cue.mutable_edits() = edits_between(table, old, op, table.outputs_before(rank));
   for (proto::Edit& edit : *cue.mutable_edits()) edit.set_overrides_lock(true);
   fire(table, std::move(cue), rank, std::move(before), receipt);
+  if (op.request() != 0 || op.show().id() == 0 || old.name().empty() || receipt.outputs().empty()) return;
+  Receipt bare;
+  bare.set_request(op.show().id());
+  bare.set_result(Receipt::NO_PART);
+  bare.set_version(receipt.version());
+  *bare.mutable_outputs() = receipt.outputs();
+  table.put(bare);
 }
 
 Result<> run(Table& table, const proto::Op& op, Receipt& receipt) {

@@ -41,6 +41,11 @@ inline bool is_closed(const proto::Receipt& receipt) {
   return receipt.result() != proto::Receipt::PENDING && !receipt.revocable() && !receipt.unsaved();
 }
 
+/// A version of the show leaves a receipt of the outputs that it patched, so that no late retry undoes that.
+inline bool is_of_a_version(const proto::Receipt& receipt) {
+  return receipt.result() == proto::Receipt::NO_PART && !receipt.outputs().empty();
+}
+
 /// Whether a receipt for a request's id is for these contents too. Format 3 kept only a short digest, or none.
 inline bool is_for(const proto::Receipt& receipt, std::uint64_t digest) {
   return receipt.digest() == 0 || receipt.digest() == digest ||

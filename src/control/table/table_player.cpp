@@ -113,8 +113,8 @@ void TablePlayer::save_switch(LocalTime now) {
   if (table_.digest_of_sound() == state.second) return;
   saved_switch_.second = table_.digest_of_sound();
   changes_.note_step_of_edit({TableCause::other}, now);
-  // An output that begins with its new route has no old one to stay quiet for.
-  if (switcher_.last().serial == 1) drive_outputs(now);
+  // An outgoing route that never played leaves nothing to stay quiet for.
+  drive_outputs(now);
 }
 
 bool TablePlayer::note_switches(LocalTime now, std::optional<media::SampleTime> sample) {

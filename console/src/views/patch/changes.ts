@@ -235,7 +235,7 @@ async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>)
       report(reply.outcome, reply.reason);
       if (reply.outcome !== "pending") return;
     } catch (error) {
-      if (error instanceof Refusal && error.status !== 503 && error.status !== 307)
+      if (error instanceof Refusal && ((error.status !== 503 && error.status !== 307) || error.code === "outcome-unknown"))
         return report("not acknowledged", error.message);
       const before = mine.ticket;
       const present = error instanceof Refusal ? error.ticket : undefined;
