@@ -32,4 +32,5 @@ The released build fails at its fourth seed. This one passed 1,500.
 ## Wrong guesses
 
 - We took four failing tests for stale object files. In fact the code that predicts which outputs a request will set marked every edit as cut, so as to need no stream, and a cut edit now sets nothing.
+- The checker's first rule allowed a held level only if the table had had it for some time. In nights 1500003065 and 84100031 a rack took a gain, a swap and another gain in one turn.
 - The first test of late applies had the rack as a keeper. The apply then committed after the sample, and rightly came second.
