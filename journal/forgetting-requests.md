@@ -28,3 +28,5 @@ The answer is now `unavailable` with a code, so an older script waits as it woul
 ## The keepers
 
 Inherited edits now wait for the keepers however long that takes. At first sight a held rack should hold its scenes for every rack, as it did for those 1.2 s. But scenes are timed in one queue, so one rack would stop them all. After 1.2 s the others go ahead, and that rack switches late.
+
+Night 581000488, a late election, passes since these changes moved its timing, and has left the list. Its cause is not mended.
