@@ -20,12 +20,19 @@ Most of the remaining gaps are the glitches' own: 800 ms cannot be mended at a l
 
 - A repeat counts as lost only when something that was sent after it has arrived, as in RACK. The probes' transit floor already turns the sender's times into ours, so the wire did not change.
 - Nothing is asked for, or sent, that the present queue would make late.
-- The pace is a share of the new data's measured rate. It begins at 1, gains half in each round trip, and halves when new data queues 4 ms more than it did before, or when 15% of it is lost.
+- The pace is a share of the new data's measured rate. It begins at 1, gains half in each round trip, and halves when new data queues 4 ms more than it did before, or when it begins to be lost.
 - Queueing is measured against the delay when the backlog began. Against the path's floor, a route that comes back 20 ms longer would stop all repair for a second.
 - Being deaf to queueing loses slightly less in total. It was not chosen, since it lets red's repairs fill the queue that blue's new data needs.
 
 **A wrong guess.** Oldest-first looked as good, and is simpler, so it replaced newest-first. Fresh seeds (1,000 to 2,999) then had one failure: seed 2563 spent its 5% of spare room on a hopeless backlog, and had a gap 1.6 s after the glitch.
 With the newest loss first, seeds 1,000 to 5,999 have no failure, and the last gap of any is at 0.7 s.
+
+**What an independent test then found.** On a wide line the release mended what this design did not: an outage under 20 ms of jitter, a line that flaps, and 40% of random loss. The pace took each for its own doing.
+
+- The delay must now rise by the path's own jitter too, and a queue that does not fall while repeats are held back is somebody else's.
+- An overtaken piece is no loss, nor is an outage. Loss counts only above what stays when repeats are cut to 0.3.
+- Two wrong turns, each caught by seeds 0 to 2,999: that remaining loss was read before the cut had shown in it, and an overflowing queue was taken for another's. All 3,000 now pass.
+- Not mended: a sender's stall of 450 ms on a line of 60 Mb/s lost 80 ms, where the release lost up to 9. It was not tried again.
 
 **Not built.** A rate from the declared `bandwidth`: two processes share the line, and the default is a guess. Forward error correction: it costs the narrow line all night, and mends no outage.
 

@@ -21,6 +21,10 @@ A clock that becomes slower makes every window late, and late windows are kept f
 The shared case's delay moved by over 100 ms, and now by 0.6. Of 360 seeds of each test, three missed the test's limits: 1,012 ppm of pitch for a second, 6 s of sound from a sender 2% slow, and a rate of 0.2% that was still listed as 0.03% after a minute.
 The history was then made twice as long, for the last. The test's limits on the delay and the pitch were set while it was written, from these runs: a burst plus 1 or 2 ms, and 1,000 ppm.
 
+**What an independent test then found.** Five slips of 5 ms in a second were taken for a slow clock, and silenced the feed. So did real PipeWire on a busy host, for half of the time.
+A sender with xruns and a slow sender on a timer make the same staircase, so a rate now needs about eight even steps of a burst. A sender 2% slow, with bursts of 21 ms, therefore sounds for 10 s, and the test's limit now follows that rule.
+Of 120 seeds with five slips, one still has a gap, of 0.5 s.
+
 ## The timestamps
 
 `FeedNumbering` lays packets end to end once their errors have cancelled for 100 ms. Until then it is as strict as before, so a sender that is exact gives up nothing of the guard against noise.

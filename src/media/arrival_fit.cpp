@@ -41,6 +41,9 @@ constexpr double kLongestRamp = 4;
 /// A rate that has been proved so many times too far off is wrong, though the line rests on one ramp.
 constexpr double kBeyondDoubt = 1.5;
 
+/// A lag that rises by less than so many teeth may only have slipped.
+constexpr double kStraight = 6;
+
 /// The first ramps have shown the troughs by then.
 constexpr double kTroughsFound = 20;
 
@@ -122,7 +125,10 @@ void ArrivalFit::follow_sawtooth(Point last) {
       rate = slope_of(newest(count_));
       line_ = fit(newest(count_));
     }
-    proved_rate_ = rate;
+    const double rise = (rate - proved_rate_) * (last.time - points_.front().time);
+    const bool may_be_slips = rise > 0 && rise < kStraight * std::max(spread_about(rate), tooth_);
+    if (may_be_slips) rate = std::clamp(by_line, proved_rate_ - kCrystals, proved_rate_ + kCrystals);
+    if (!may_be_slips) proved_rate_ = rate;
   }
 
   double trough = std::numeric_limits<double>::max();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 #include <utility>
 
 #include "base/wrap.hpp"
@@ -31,9 +32,16 @@ constexpr double kCatchingUp = 5e-3;
 constexpr int kWindowsLate = 10;
 constexpr int kWindowsTooLate = 3;  // if it is too late to play
 
-/// Lags that rise by so many times their spread about a line are a rate, and not a few slips.
-constexpr double kStraight = 4;
-constexpr std::array<std::size_t, 7> kWindowsOfARamp{600, 300, 100, 50, 25, 10, 5};
+/// Lags that rise along a line for so many windows, and by so many times a burst or their spread about it, are a rate.
+/// A sender with xruns makes a staircase too, so a short one must have many even steps.
+struct Ramp {
+  std::size_t windows = 0;
+  double straightness = 0;
+};
+constexpr std::array<Ramp, 7> kRamps{{{600, 2}, {300, 2}, {100, 4}, {50, 6}, {25, 7}, {10, 8}, {5, 8}}};
+constexpr double kUneven = 2;  // times as much, for more spread than a timer explains
+
+constexpr double kUnknown = std::numeric_limits<double>::max();
 
 /// A jump back leaves a gap of its own length, so that nothing plays twice. To time a new run is quicker than this.
 constexpr double kLongestJumpBack = 0.5;
@@ -93,7 +101,7 @@ void FeedTracker::begin_run(std::uint32_t timestamp, ShowTime arrived) {
   usual_lag_ = slowest_ = 0;
   legs_ = {};
   windows_early_ = windows_late_ = 0;
-  bursts_.fill(seconds(FeedBuffer::kMostLate));
+  bursts_.fill(kUnknown);
   history_.clear();
   fit_.clear(std::exchange(wrong_rate_, 0));
   buffered_.reset();
@@ -133,6 +141,13 @@ void FeedTracker::end_window() {
   }
 }
 
+/// A stall makes a window's spread longer than the sender's burst, and a window's end may cut one short.
+double FeedTracker::burst() const {
+  std::array bursts = bursts_;
+  std::ranges::sort(bursts);
+  return bursts[1] == kUnknown ? bursts[0] : bursts[1];
+}
+
 /// A window that is far from the estimate says nothing of the clock. Several in a row are a step of the lag.
 void FeedTracker::follow_clock(Leg quickest) {
   const double lag = legs_[quickest].quickest->lag;
@@ -158,7 +173,7 @@ void FeedTracker::follow_clock(Leg quickest) {
 /// A clock that has become slower makes each window later than the last, and no step of the lag mends that. True once
 /// the fit has its new rate.
 bool FeedTracker::has_slowed(bool is_too_late) {
-  for (const std::size_t count : kWindowsOfARamp) {
+  for (const auto [count, straightness] : kRamps) {
     if (count > history_.size() || (count < kWindowsLate && !is_too_late)) continue;
     const std::span points = std::span(history_.data(), history_.size()).last(count);
     const double slope = ArrivalFit::slope_of(points);
@@ -167,7 +182,10 @@ bool FeedTracker::has_slowed(bool is_too_late) {
     const double spread = residual(most) - residual(least);
     const double span = points.back().time - points.front().time;
     const double tooth = fit_.tooth() + kStalled / 2;
-    if ((slope - fit_.rate()) * span <= (spread <= tooth ? tooth + spread : kStraight * spread)) continue;
+    const double step = burst() - slope * kSegmentSeconds;  // the slope itself spreads a window's lags
+    const bool is_even = spread <= tooth;
+    const double least_rise = std::max(tooth + spread, straightness * std::max(spread, step) * (is_even ? 1 : kUneven));
+    if ((slope - fit_.rate()) * span <= least_rise) continue;
     fit_.set_rate(slope);
     if (slope - spread / span > kMostRateError) wrong_rate_ = slope;
     return true;

@@ -1,7 +1,6 @@
 // Follows the clock of a feed's sender by the arrivals of its packets, and plans where the feed is read.
 #pragma once
 
-#include <algorithm>
 #include <boost/container/static_vector.hpp>
 #include <optional>
 
@@ -77,7 +76,7 @@ class FeedTracker {
   void end_window();
   void follow_clock(Leg quickest);
   bool has_slowed(bool is_too_late);
-  double burst() const { return std::ranges::min(bursts_); }
+  double burst() const;
   void follow_step(Leg quickest, bool must_jump);
   ArrivalFit::Point point_of_window();
   Duration choose_buffer() const;

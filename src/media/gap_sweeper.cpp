@@ -32,11 +32,11 @@ void GapSweeper::begin_round() {
   const ShowTime now = clock_.now();
   outages_known_until_ = sample_at(now);
   while (outages_.size() + 1 < outages_.capacity()) {
-    const std::optional<SampleSpan> outage = actions_.take_outage(outages_known_until_);
+    const std::optional<Outage> outage = actions_.take_outage(outages_known_until_);
     if (!outage) break;
     outages_.push_back({*outage, GapCause::overrun});
   }
-  if (const std::optional<SampleSpan> muted = take_muted()) outages_.push_back({*muted, GapCause::muted});
+  if (const std::optional<SampleSpan> muted = take_muted()) outages_.push_back({{*muted}, GapCause::muted});
   next_round_ = rest_ > 0ns ? now + kSweepInterval : next_multiple(now, kSweepInterval);
   if (now >= next_stats_) stats_due_ = std::exchange(next_stats_, next_multiple(now, kStatsInterval));
   next_stream_ = 0;
@@ -73,7 +73,9 @@ bool GapSweeper::go_on() {
 }
 
 void GapSweeper::note_outages(Playout& playout) const {
-  for (const auto& [span, cause] : outages_) playout.note_outage(span, cause);
+  for (const auto& [outage, cause] : outages_) {
+    if (outage.touches(playout.route().output, playout.route().channels)) playout.note_outage(outage, cause);
+  }
 }
 
 void GapSweeper::note_muted(bool muted, SampleTime from) {

@@ -44,8 +44,8 @@ class GapSweeper {
   ShowTime run();
 
  private:
-  struct Outage {
-    SampleSpan span;
+  struct Silence {
+    Outage outage;
     GapCause cause;
   };
 
@@ -71,7 +71,7 @@ class GapSweeper {
   std::size_t next_stream_ = 0;
   std::size_t left_sounding_ = 0;
   SampleTime outages_known_until_;
-  boost::container::static_vector<Outage, 16> outages_;
+  boost::container::static_vector<Silence, 16> outages_;
 };
 
 }  // namespace corvane::media

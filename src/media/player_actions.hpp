@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "media/block.hpp"
+#include "media/outage.hpp"
 #include "media/route.hpp"
 
 namespace corvane::media {
@@ -27,7 +28,7 @@ class PlayerActions {
   virtual ShowTime heard_until() const { return ShowTime::never(); }
 
   /// See platform::Converters.
-  virtual std::optional<SampleSpan> take_outage(SampleTime /*now*/) { return std::nullopt; }
+  virtual std::optional<Outage> take_outage(SampleTime /*now*/) { return std::nullopt; }
 
   virtual void route_started(const Route& route, SampleTime from) = 0;
   virtual void route_stopped(OutputId output, SampleTime from) = 0;

@@ -15,6 +15,9 @@ constexpr Duration kMostLag = CardPace::kMostLag;
 /// A jump within so many periods of the last belongs to the same break.
 constexpr std::uint64_t kSameBreak = 8;
 
+/// In samples, that a card's error of rate may add to its delay before it jumps to take that in.
+constexpr double kMostDelayError = 0.75;
+
 /// An input that goes back by more than this is on another count of samples.
 constexpr std::int64_t kLongestOverlap = media::samples_in(1s);
 
@@ -154,6 +157,10 @@ void CardBridge::exchange(TrueTime now, Duration ahead, std::size_t frames, std:
     for (float* output : out) std::fill_n(output, frames, 0.0F);
     return;
   }
+  const std::int64_t delay = std::max(std::abs(inputs_.delay(0)), std::abs(outputs_.delay(0)));
+  if (pace_.is_rate_known() &&
+      std::abs(pace_.stretch() - pace_of_delays_) * static_cast<double>(delay) > kMostDelayError)
+    pace_.demand_jump();
   if (pace_.place(period)) restart();
   ++periods_since_start_;
   // The period that ends a slide is not in step at its start.
@@ -175,7 +182,7 @@ void CardBridge::record(std::span<const float* const> in, std::size_t frames, Wa
     const bool has_moved = inputs_.own(channel).begun_in != starts_ || inputs_.has_new_delay(channel);
     const auto is_sound = [](float sample) { return sample != 0; };
     if (has_moved && std::ranges::any_of(inputs_.own(channel).history, is_sound)) filled_[channel].is_dropping = true;
-    inputs_.join(channel, starts_);
+    inputs_.join(channel, starts_, pace_of_delays_);
   }
   const double step = (static_cast<double>(frames) - from_card_.position()) /
                       (static_cast<double>(pace_.position() - recorded_until_) + pace_.fraction());
@@ -220,10 +227,28 @@ void CardBridge::deliver(std::size_t channel, media::SampleTime first, std::span
   filled.until.store(first.n + std::ssize(levels), std::memory_order_release);
 }
 
-void CardBridge::play(std::span<float* const> out, std::size_t frames) {
-  for (std::size_t channel = 0; channel < out.size(); ++channel) {
-    if (outputs_.join(channel, starts_)) levels_.jump(channel, outputs_.own(channel).level);
+// A longer delay skips samples. A shorter one comes to samples that have gone by the longer way, and plays silence.
+void CardBridge::join_outputs(std::size_t count) {
+  std::optional<media::Outage> moved;
+  for (std::uint32_t channel = 0; channel < count; ++channel) {
+    const bool has_played = outputs_.own(channel).begun_in != 0;
+    const std::int64_t before = output_delay(channel);
+    if (outputs_.join(channel, starts_, pace_of_delays_)) levels_.jump(channel, outputs_.own(channel).level);
+    const std::int64_t after = output_delay(channel);
+    if (!has_played || after == before) continue;
+    const media::SampleSpan span{horizon() + std::min(before, after), horizon() + std::max(before, after)};
+    if (moved && moved->end_output == channel && moved->from == span.from && moved->until == span.until) {
+      ++moved->end_output;
+      continue;
+    }
+    if (moved) moved_.push(*moved);
+    moved = {span, channel, channel + 1};
   }
+  if (moved) moved_.push(*moved);
+}
+
+void CardBridge::play(std::span<float* const> out, std::size_t frames) {
+  join_outputs(out.size());
   const std::int64_t muted_until = muted_until_;  // before its start, which set_muted() writes first
   const std::int64_t muted_from = muted_from_;
   const double step =
@@ -268,7 +293,7 @@ void CardBridge::set_muted(bool muted, media::SampleTime from) {
   muted_until_ = muted ? kForever : from.n;
 }
 
-std::optional<media::SampleSpan> CardBridge::take_outage(media::SampleTime now) {
+std::optional<media::Outage> CardBridge::take_outage(media::SampleTime now) {
   media::SampleTime& told = outages_told_until_ ? *outages_told_until_ : outages_told_until_.emplace(now);
   // A card that is later than this does not catch up, but jumps.
   const media::SampleTime due = now - media::samples_in(period_time() + 2 * kMostLag);
@@ -281,9 +306,10 @@ std::optional<media::SampleSpan> CardBridge::take_outage(media::SampleTime now) 
     span.from = std::max(span.from, told);
     if (span.from >= span.until) continue;
     told = span.until;
-    return span;
+    return media::Outage{span};
   }
-  return std::nullopt;
+  media::Outage moved;
+  return moved_.pop(moved) ? std::optional(moved) : std::nullopt;
 }
 
 void CardBridge::drop_missed(media::SampleTime now) {
@@ -299,6 +325,7 @@ void CardBridge::drop_missed(media::SampleTime now) {
 
 void CardBridge::restart() {
   if (starts_++ > 0 && std::exchange(periods_since_start_, 0) > kSameBreak) ++jumps_;
+  pace_of_delays_ = pace_.stretch();
   const media::SampleTime position = pace_.position();
   recorded_until_ = position;
   const media::SampleTime taken{taken_until_.exchange(position.n)};  // see publish_outputs()

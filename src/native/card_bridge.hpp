@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "media/outage.hpp"
 #include "native/card_channels.hpp"
 #include "native/card_pace.hpp"
 #include "native/wake_event.hpp"
@@ -127,8 +128,9 @@ class CardBridge {
 
   CardLevels& levels() { return levels_; }
 
-  /// Samples that the card has jumped over, or is too late for by `now`. Each is told once. There must be an output.
-  std::optional<media::SampleSpan> take_outage(media::SampleTime now);
+  /// Samples that the card has jumped over, is too late for by `now`, or has passed as an output's delay changed.
+  /// Each is told once. There must be an output.
+  std::optional<media::Outage> take_outage(media::SampleTime now);
 
   double drift_ppm() const { return drift_ppm_; }
 
@@ -150,6 +152,7 @@ class CardBridge {
   void deliver(std::size_t channel, media::SampleTime first, std::span<const std::uint32_t> levels);
   void record(std::span<const float* const> in, std::size_t frames, WakeEvent* for_inputs);
   void play(std::span<float* const> out, std::size_t frames);
+  void join_outputs(std::size_t count);
   void restart();
   void choose_filters();
 
@@ -172,6 +175,7 @@ class CardBridge {
   bool expects_word_clock_ = false;
   std::atomic<CardClock> word_clock_ = CardClock::none;
   std::atomic<std::size_t> period_;
+  double pace_of_delays_ = 1;  ///< changed only at a jump, as a change of a delay is heard
   std::uint64_t starts_ = 0;
   std::uint64_t periods_since_start_ = 0;
   std::atomic<bool> xrun_ = false;
@@ -183,6 +187,7 @@ class CardBridge {
   std::atomic<double> drift_ppm_ = 0;
   std::atomic<std::uint64_t> jumps_ = 0;
   boost::lockfree::spsc_queue<media::SampleSpan, boost::lockfree::capacity<256>> skipped_;
+  boost::lockfree::spsc_queue<media::Outage, boost::lockfree::capacity<kMostChannels>> moved_;  ///< by new delays
   std::optional<media::SampleTime> outages_told_until_;
 };
 

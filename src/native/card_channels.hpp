@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <atomic>
 #include <bit>
+#include <cmath>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -24,7 +25,8 @@ class CardChannels {
   struct Own {
     media::Resampler::History history;
     CardLevels::Output level{};
-    std::uint64_t begun_in = 0;  ///< which of the bridge's starts it has joined
+    std::uint64_t begun_in = 0;      ///< which of the bridge's starts it has joined
+    std::int64_t nominal_delay = 0;  ///< from which the one in use was made
   };
 
   /// From one thread, while the others run.
@@ -50,11 +52,16 @@ class CardChannels {
   /// As of this period.
   std::int64_t delay_in_use(std::size_t channel) const { return in_use_[channel].load(std::memory_order_relaxed); }
 
-  bool has_new_delay(std::size_t channel) const { return delay_in_use(channel) != delay(channel); }
+  bool has_new_delay(std::size_t channel) const { return own_[channel]->nominal_delay != delay(channel); }
 
   /// For the card's thread, at the start of each period. True in the channel's first since that `start` or jump.
-  bool join(std::size_t channel, std::uint64_t start) {
-    if (has_new_delay(channel)) in_use_[channel].store(delay(channel), std::memory_order_relaxed);
+  /// A delay is made of the card's frames, which last `pace` times as long as they should.
+  bool join(std::size_t channel, std::uint64_t start, double pace) {
+    if (has_new_delay(channel) || own(channel).begun_in != start) {
+      own(channel).nominal_delay = delay(channel);
+      in_use_[channel].store(std::llround(static_cast<double>(own(channel).nominal_delay) * pace),
+                             std::memory_order_relaxed);
+    }
     if (std::exchange(own(channel).begun_in, start) == start) return false;
     std::ranges::fill(own(channel).history, 0);
     return true;

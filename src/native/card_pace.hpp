@@ -63,6 +63,10 @@ class CardPace {
   CardClock word_clock() const { return word_clock_; }
   bool is_locked() const { return word_clock_ == CardClock::trusted || word_clock_ == CardClock::proved; }
 
+  /// How many times as long as they should the card's frames last, by the crystal.
+  double stretch() const { return is_locked() ? 1 : 1 + loop_.drift_ppm() / 1e6; }
+  bool is_rate_known() const { return is_rate_known_; }
+
   /// How much faster show time runs than the card.
   double drift_ppm() const { return loop_.drift_ppm() + offset_.rate_ppm(); }
 

@@ -28,6 +28,7 @@ class ControlConverters final : public platform::Converters, private recording::
   bool play(const media::Block& /*block*/) override { return false; }
 
   std::string_view source_trouble() const override { return lane_ ? lane_->source_trouble() : ""; }
+  std::string_view card_trouble() const override { return card_ ? card_->card_trouble() : ""; }
   control::SoundSystem sound_system() const override { return card_ ? card_->sound_system() : control::SoundSystem{}; }
   bool is_opening_sources() const override { return lane_ && lane_->is_opening_sources(); }
   std::optional<control::RecorderTrouble> recording_trouble() const override {

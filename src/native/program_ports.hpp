@@ -86,7 +86,7 @@ class ProgramConverters final : public platform::Converters {
   bool keeps_muted_sound() const override { return ports_->is_recorder(); }
   media::SampleTime set_muted(bool muted, media::SampleTime from) override;
   std::optional<ShowTime> read_clock() override { return rest_.read_clock(); }
-  std::optional<media::SampleSpan> take_outage(media::SampleTime now) override { return rest_.take_outage(now); }
+  std::optional<media::Outage> take_outage(media::SampleTime now) override { return rest_.take_outage(now); }
 
   /// What a lane is to use: these converters, or else the rest with nothing between.
   platform::Converters& if_needed() { return ports_ ? *this : rest_; }

@@ -89,7 +89,7 @@ class SoundCard {
     return from;
   }
 
-  std::optional<media::SampleSpan> take_outage(media::SampleTime now) {
+  std::optional<media::Outage> take_outage(media::SampleTime now) {
     return bridge_.outputs() == 0 ? std::nullopt : bridge_.take_outage(now);
   }
 
@@ -189,7 +189,7 @@ class CardConverters final : public platform::Converters {
 
   std::optional<ShowTime> read_clock() override { return rest_.read_clock(); }
 
-  std::optional<media::SampleSpan> take_outage(media::SampleTime now) override {
+  std::optional<media::Outage> take_outage(media::SampleTime now) override {
     return card_ ? card_->take_outage(now) : std::nullopt;
   }
 

@@ -148,7 +148,7 @@ class StreamInputs final : public platform::Converters {
   bool keeps_muted_sound() const override { return rest_.keeps_muted_sound(); }
   media::SampleTime set_muted(bool muted, media::SampleTime from) override { return rest_.set_muted(muted, from); }
   std::optional<ShowTime> read_clock() override { return rest_.read_clock(); }
-  std::optional<media::SampleSpan> take_outage(media::SampleTime now) override { return rest_.take_outage(now); }
+  std::optional<media::Outage> take_outage(media::SampleTime now) override { return rest_.take_outage(now); }
 
  private:
   InputFiles::File* file_of(const media::Stream& stream) const;

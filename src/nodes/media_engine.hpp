@@ -82,7 +82,7 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
   bool admits(const media::Stream& stream, Leg leg, wire::Ipv4 address, std::optional<std::uint32_t> tag) override {
     return source_keys_.admit(stream, leg, address, tag);
   }
-  std::optional<media::SampleSpan> take_outage(media::SampleTime now) override { return converters_.take_outage(now); }
+  std::optional<media::Outage> take_outage(media::SampleTime now) override { return converters_.take_outage(now); }
   void route_started(const media::Route& route, media::SampleTime from) override {
     reporter_.route_started(route, from);
     if (route.is_on_backup()) platform_.wake_control();

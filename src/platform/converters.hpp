@@ -9,6 +9,7 @@
 #include "control/telemetry.hpp"
 #include "media/block.hpp"
 #include "media/file_place.hpp"
+#include "media/outage.hpp"
 #include "media/output_level.hpp"
 #include "media/route.hpp"
 
@@ -39,6 +40,9 @@ class Converters {
 
   /// For people: why some stream has no source. Empty if none is known to be at fault.
   virtual std::string_view source_trouble() const { return {}; }
+
+  /// For people: what is wrong with the pace of its sound card. Empty if nothing is. For control.
+  virtual std::string_view card_trouble() const { return {}; }
 
   /// True until every file has been tried once. For control.
   virtual bool is_opening_sources() const { return false; }
@@ -86,7 +90,7 @@ class Converters {
 
   /// A time before `now` in which the audio outputs fired nothing of what they were given, as when a sound card has
   /// stalled or gone. Each is told once, in order.
-  virtual std::optional<media::SampleSpan> take_outage(media::SampleTime /*now*/) { return std::nullopt; }
+  virtual std::optional<media::Outage> take_outage(media::SampleTime /*now*/) { return std::nullopt; }
 };
 
 }  // namespace corvane::platform

@@ -18,8 +18,10 @@ class RepairPace {
   /// A new piece has come, or a probe on an idle line, after so long in queues.
   void note_delay(Duration queued);
 
-  /// The sender has sent so many more pieces, of which so many are missing.
-  void note_pieces(std::uint64_t sent, std::uint64_t missing);
+  void note_sent(std::uint64_t pieces) { period_.sent += pieces; }
+
+  /// A new piece is missing, and not just out of order.
+  void note_loss() { ++period_.missing; }
 
   /// Begins a turn.
   void advance(LocalTime now, Duration round_trip);
@@ -40,12 +42,20 @@ class RepairPace {
     bool was_short = false;  ///< of allowance
   };
 
+  void watch_loss(const Period& period);
+  void watch_queue(Duration delay, double length, LocalTime now, Duration feedback);
   void review(LocalTime now, Duration round_trip);
 
   Duration most_queueing_;
-  double pieces_per_second_ = 0;  ///< of new data
-  double share_ = 1;              ///< repeats for each new piece
-  Duration delay_before_{};       ///< what new data met before repeats could add to it
+  double pieces_per_second_ = 0;        ///< of new data
+  double share_ = 1;                    ///< repeats for each new piece
+  Duration delay_before_{};             ///< what new data met before repeats could add to it
+  Duration jitter_{};                   ///< the most by which that has lately fallen at once, which a queue does not
+  std::optional<LocalTime> drain_due_;  ///< by when a queue that repeats have made must be under `drain_to_`
+  Duration drain_to_{};
+  double loss_ = 0;         ///< the share of new data that has lately been lost
+  double loss_before_ = 0;  ///< the same while repeats were few
+  double pieces_since_cut_ = 0;
   bool has_made_a_queue_ = false;
   std::optional<LocalTime> backlog_began_;
   LocalTime cut_shows_at_;  ///< when new data will have met the latest cut of the share

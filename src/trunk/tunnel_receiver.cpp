@@ -38,7 +38,7 @@ void TunnelReceiver::hear_piece(Bytes content, LocalTime arrived) {
   heard_piece_ = arrived;
   if (piece->number >= next_.value_or(0)) {
     note_progress(piece->number, piece->sent, arrived);
-    pace_.note_pieces(1, 0);
+    pace_.note_sent(1);
     next_ = piece->number + 1;
   } else {
     Hole* hole = find_hole(piece->number);
@@ -72,7 +72,7 @@ void TunnelReceiver::note_progress(std::uint64_t pieces, LocalTime sent, LocalTi
   pace_.note_delay(arrived - due);
   if (missing == 0) return;
   const std::uint64_t remembered = std::min<std::uint64_t>(missing, holes_.capacity() - holes_.size());
-  pace_.note_pieces(remembered, remembered);
+  pace_.note_sent(remembered);
   (in_silence ? totals_.unheard : totals_.lost) += missing;
   if (!in_silence) totals_.unrepaired += missing - remembered;
   for (std::uint64_t number = pieces - remembered; number < pieces; ++number) {
@@ -122,9 +122,11 @@ LocalTime TunnelReceiver::last_ask(const Hole& hole) const {
 
 // A repeat counts as lost only once something has come that was sent after it, as in RACK (RFC 8985). So none is asked
 // for again while it stands in a queue, or while the path is down.
-bool TunnelReceiver::may_ask(const Hole& hole, LocalTime now) {
+bool TunnelReceiver::may_ask(Hole& hole, LocalTime now) {
+  if (!hole.is_lost && now - hole.seen < reordering_) return false;
+  if (!std::exchange(hole.is_lost, true)) pace_.note_loss();
   if (now > last_ask(hole)) return false;
-  if (hole.asks == 0) return now - hole.seen >= reordering_ && pace_.take();
+  if (hole.asks == 0) return pace_.take();
   const Duration slack = std::min(kLongestWaitForAnAnswer, spec_.patience / 8);
   const LocalTime answered = hole.asked + round_trip_ + reordering_ + slack;
   if (horizon_ >= answered) return pace_.take();

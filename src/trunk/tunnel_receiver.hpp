@@ -36,6 +36,7 @@ class TunnelReceiver {
     LocalTime due;   ///< about when it would have come, through empty queues
     LocalTime seen;  ///< the same for all the holes that one datagram showed
     bool in_silence = false;
+    bool is_lost = false;  ///< and not just overtaken
     bool filled = false;
     int asks = 0;
     LocalTime asked;
@@ -45,7 +46,7 @@ class TunnelReceiver {
   void note_progress(std::uint64_t pieces, LocalTime sent, LocalTime arrived);
   void note_reordering(const Hole* hole, LocalTime now);
   LocalTime last_ask(const Hole& hole) const;
-  bool may_ask(const Hole& hole, LocalTime now);
+  bool may_ask(Hole& hole, LocalTime now);
   void ask(LocalTime now);
   void give_up_before(LocalTime limit);
 

@@ -258,6 +258,17 @@ TEST(Merge, WhatASoundCardDidNotFireIsAGapThoughItWasHandedOver) {
   EXPECT_EQ(bench.stats.back().gaps, 200);
 }
 
+TEST(Merge, AnOutageOfOtherOutputsIsNoGap) {
+  ReceiverBench bench;
+  bench.arrive_on_both(0, 500);
+  bench.run_until(bench.deadline(300));
+  bench.outage = {sample_at(bench.deadline(100)), sample_at(bench.deadline(300))};
+  bench.first_output_of_outage = bench.route.output + bench.route.channels;
+  bench.run_until(bench.sent(490));
+  bench.finish(500);
+  EXPECT_EQ(bench.stats.back().gaps, 0);
+}
+
 TEST(Merge, AGapIsNotCountedAgainWhenASoundCardMissesItAfterTheLongestDelay) {
   ReceiverBench bench;
   Route delayed = bench.route;

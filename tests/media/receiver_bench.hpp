@@ -145,6 +145,7 @@ class ReceiverBench : private ReceiverActions, private PlayerActions {
   ShowTime now;
   bool muted = false;
   std::optional<SampleSpan> outage;  ///< that the converters have yet to tell
+  std::uint32_t first_output_of_outage = 0;
   std::optional<std::uint32_t> tag;  ///< that a new source must show, if any
   Duration renumbering{};            ///< of the receiver
   ClockQuality clock;
@@ -188,7 +189,10 @@ class ReceiverBench : private ReceiverActions, private PlayerActions {
     longest_notice = std::max(longest_notice, now - deadline(gap.first - origin));
   }
 
-  std::optional<SampleSpan> take_outage(SampleTime) override { return std::exchange(outage, std::nullopt); }
+  std::optional<Outage> take_outage(SampleTime) override {
+    const std::optional<SampleSpan> span = std::exchange(outage, std::nullopt);
+    return span ? std::optional(Outage{*span, first_output_of_outage}) : std::nullopt;
+  }
 
   HandOver play(Block block) override {
     if (muted) return HandOver::muted;

@@ -56,6 +56,7 @@ class CountingCard {
   explicit CountingCard(const Model& its)
       : model(its), bridge(its.nominal, its.period, 1, 1), random_(its.seed), in_(its.period), out_(its.period) {
     if (model.is_said_to_be_on_word_clock) bridge.expect_word_clock();
+    bridge.set_output_delay(0, delay_);
   }
 
   Account run(Duration length) {
@@ -94,7 +95,8 @@ class CountingCard {
     account.sounding += sounds ? 1 : 0;
     account.marked += bridge.may_be_out_of_step() ? 1 : 0;
     if (!bridge.may_be_out_of_step()) {
-      const double lateness = lateness_of(out_.back() * kFullScale, next_ + length - step, 200);
+      const double lateness = lateness_of(out_.back() * kFullScale,
+                                          next_ + length - step + static_cast<double>(delay_) / (1 + model.error), 200);
       account.worst_unmarked = std::max(account.worst_unmarked, std::abs(lateness));
     }
     while (const auto outage = bridge.take_outage(numbered(std::llround(next_))))
@@ -126,6 +128,7 @@ class CountingCard {
     }
   }
 
+  std::int64_t delay_ = std::llround(static_cast<double>(model.period) * kRate / model.nominal);  ///< a period
   Random random_;
   std::vector<float> in_;
   std::vector<float> out_;
@@ -214,6 +217,23 @@ TEST_P(SeededCards, AreFollowedToANewRate) {
     card.model.error = error;
     EXPECT_EQ(card.run(2 * card.time_to_learn()).unreported_splices, 0);
     expect_whole_and_in_step(card.run(4s));
+  }
+}
+
+TEST(AnOutputWhoseDelayChanges, HasAnOutageOfThatLengthWhichTheOthersDoNot) {
+  CardBridge bridge(kRate, 480, 0, 4);
+  std::array<std::array<float, 480>, 4> out{};
+  const std::array buffers{out[0].data(), out[1].data(), out[2].data(), out[3].data()};
+  TrueTime now;
+  for (const std::int64_t delay : {0, 4800, 0}) {
+    for (const std::size_t output : {1, 2}) bridge.set_output_delay(output, delay);
+    const media::SampleTime horizon = bridge.horizon();
+    bridge.exchange(now += 10ms, kStart - ShowTime{}, 480, {}, buffers);
+    const std::optional<media::Outage> outage = bridge.take_outage(bridge.horizon() - 480);
+    ASSERT_EQ(outage.has_value(), now > TrueTime{} + 10ms);
+    if (!outage) continue;
+    EXPECT_EQ(std::tuple(outage->from, outage->until, outage->first_output, outage->end_output),
+              std::tuple(horizon, horizon + 4800, 1, 3));
   }
 }
 

@@ -107,9 +107,7 @@ class PatchedCard final : nodes::QuietPlatform, media::ReceiverActions, recordin
     return through_card_.play(block);
   }
   bool takes_groups() const override { return through_card_.takes_groups(); }
-  std::optional<media::SampleSpan> take_outage(media::SampleTime now) override {
-    return through_card_.take_outage(now);
-  }
+  std::optional<media::Outage> take_outage(media::SampleTime now) override { return through_card_.take_outage(now); }
   void gap(const media::Stream& /*stream*/, const media::Gap& gap) override { gaps[gap.output] += gap.packets; }
   void join(const media::Stream& /*stream*/) override {}
   void leave(const media::Stream& /*stream*/) override {}

@@ -5,6 +5,7 @@
 #include <spdlog/sinks/ringbuffer_sink.h>
 #include <spdlog/spdlog.h>
 
+#include "native/host_clock.hpp"
 #include "show/load.hpp"
 
 namespace corvane::native {
@@ -110,6 +111,22 @@ TEST_F(ASoundCard, AtAnotherRateIsNamedWithThatRateUntilItIsRight) {
   ppm = 0;
   run_seconds(2);
   EXPECT_EQ(card->card_trouble(), "");
+}
+
+TEST_F(ASoundCard, ThatIsOnlyLateIsNotSaidToHaveGone) {
+  Published<SoundCard::Feeds>& feeds = card->add_reader();
+  feeds.update();
+  for (const bool has_gone : {false, true}) {
+    now = machine_now() + (has_gone ? -1s : 1h);
+    link->show_ahead = kStart - ShowTime{now.ns};
+    run_period();
+    std::array<std::uint8_t, 288> content{};
+    for (const int packet : {5, 15})
+      card->capture(feeds.get(), show.streams[0].media, media::sample_at(kStart).n / 48 + packet, content);
+    card->report();
+    EXPECT_EQ(card->input_trouble().empty(), !has_gone);
+    EXPECT_EQ(card->card_trouble().empty(), has_gone);
+  }
 }
 
 TEST_F(ASoundCard, SendsTheInputsThatItHasAndNamesThoseThatItLacks) {

@@ -102,9 +102,31 @@ TEST_P(SeededSenders, WhoseClockChangesAreFollowedWithinOnePerCentAndSilentBeyon
       continue;
     }
     const std::int64_t before = bench.packets;
-    bench.run_for(12s);
-    EXPECT_LT(bench.packets - before, std::abs(ppm) > 50'000 ? 1500 : 4000);
+    // Until it is ten bursts behind, it may only have had xruns.
+    const Duration to_tell = (std::abs(ppm) > 50'000 ? 1000ms : 2500ms) +
+                             from_seconds(10 * seconds(burst_of(bench.far)) / std::abs(ppm / 1e6));
+    bench.run_for(to_tell + 8s);
+    EXPECT_LT(static_cast<double>(bench.packets - before), milliseconds(to_tell));
     EXPECT_EQ(bench.input->status().state, FeedState::wrong_rate);
+  }
+}
+
+TEST_P(SeededSenders, ThatSlipNowAndThenAreNotTakenForSlowOnes) {
+  for (std::uint64_t seed = first(); seed < first() + kEach; ++seed) {
+    FeedBench bench(seed, {10ms, 320ms}, 600ms);
+    bench.far = draw(seed);
+    Random random(~seed);
+    const Duration slip = std::max<Duration>(burst_of(bench.far), 5ms);
+    const auto between = one_of<Duration>(random, {200ms, 500ms, 1500ms});
+    SCOPED_TRACE(fmt::format("{}, slips each {} ms", describe(seed, bench.far), milliseconds(between)));
+    bench.run_for(6s);
+    for (int times = 0; times < 5; ++times) {
+      bench.slip(slip);
+      bench.run_for(between + from_seconds(random.uniform(0, seconds(between) / 2)));
+    }
+    bench.run_for(8s);
+    EXPECT_EQ(bench.missing, 0);
+    EXPECT_NEAR(seconds(bench.input->status().drift) * -1e6, bench.far.ppm, 2000);
   }
 }
 

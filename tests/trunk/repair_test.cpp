@@ -161,8 +161,8 @@ TEST_P(Glitches, LeaveNoGapASecondAfterTheirEnd) {
   }
 }
 
-// The last has a backlog that holds up newer repairs for 1.6 s, if the oldest loss is served first.
-INSTANTIATE_TEST_SUITE_P(Repair, Glitches, testing::Values(0, 1, 2, 3, 4, 5, 6, 7, 51));
+// The last four each have a line with 5% to spare, on which an earlier design left a gap for too long.
+INSTANTIATE_TEST_SUITE_P(Repair, Glitches, testing::Values(0, 1, 2, 3, 4, 5, 31, 46, 48, 51));
 
 TEST(Repair, MendsAWholeGlitchWhereTheLineHasRoomAndTheLatencyTime) {
   for (const Trial& trial :
@@ -185,9 +185,24 @@ TEST(Repair, OfRedCostsBlueNothingOnTheLineThatTheyShare) {
 }
 
 TEST(Repair, KeepsUpWithHeavySteadyLoss) {
-  Site site({.room = 2, .loss = 0.2});
-  site.carry(10s);
-  EXPECT_EQ(site.gaps().size(), 0);
+  for (const Trial& trial :
+       {Trial{.room = 2, .loss = 0.2, .length = 0ms}, Trial{.latency = 1s, .room = 10, .loss = 0.4, .length = 0ms},
+        Trial{.latency = 1s, .room = 10, .loss = 0.2, .length = 500ms}}) {
+    Site site(trial);
+    site.suffer_the_glitch();
+    site.carry(10s);
+    EXPECT_EQ(site.gaps().size(), 0) << describe(trial);
+  }
+}
+
+TEST(Repair, KeepsUpWithALineThatFlaps) {
+  Site site({.room = 10, .length = 50ms});
+  for (int flap = 0; flap < 30; ++flap) {
+    site.suffer_the_glitch();
+    site.carry(50ms);
+  }
+  site.carry(1s);
+  EXPECT_EQ(site.missed(Leg::red).size() + site.missed(Leg::blue).size(), 0);
 }
 
 TEST(Repair, SendsNothingThatCannotArriveInTime) {
@@ -199,6 +214,28 @@ TEST(Repair, SendsNothingThatCannotArriveInTime) {
     bytes.at(has_a_glitch ? 1 : 0) = site.bytes_sent();
   }
   EXPECT_EQ(bytes[0], bytes[1]);
+}
+
+TEST(Repair, IsNotHeldUpByJitterOrByADelayThatChanges) {
+  const std::array<decltype(Conditions::delay), 4> delays{
+      rough(15ms, 8ms).delay, rough(15ms, 20ms).delay,
+      [](Random&, TestTime now) { return 20ms + from_seconds(0.005 * std::sin(9 * seconds(now - TestTime{}))); },
+      [](Random&, TestTime now) { return now < TestTime{} + 3s ? 15ms : 25ms; }};
+  for (std::size_t each = 0; each < delays.size(); ++each) {
+    Cable cable;
+    cable.listener.settings.latency = cable.caller.settings.latency = 2s;
+    cable.set({delays.at(each)});
+    cable.connect();
+    Flow flow(cable, cable.listener, cable.caller);
+    flow.carry(TestTime{} + 2s - cable.now);
+    cable.listener.outward.loss = 1;
+    flow.carry(800ms);
+    cable.listener.outward.loss = 0;
+    flow.carry(2s);
+    cable.pass(100ms);
+    EXPECT_EQ(flow.owed.size(), 0) << each;
+    EXPECT_LT(flow.slowest, 1400ms) << each;
+  }
 }
 
 TEST(Repair, GoesOnWhenThePathComesBackLonger) {
