@@ -2,6 +2,8 @@
 
 A case is `NAME/run PROJECT`. Its first comment says what happens and what should. It exits 1 if the bug shows, 0 if the right
 behaviour was seen, and 2 if it could not be set up. When a bug is mended, its test goes with its layer's tests, and its case is deleted.
+
+A case that uses `lib/` plays installed nodes on the wall clock, so `make realtime` runs it. With `--control` it leaves its trigger out, and passes.
 """
 
 import contextlib
@@ -42,7 +44,7 @@ def run_case(case, folder):
     project = folder / "project"
     project.mkdir()
     (project / "build").symlink_to(BUILD)
-    for name in "shows", "scenarios", "tests":
+    for name in "shows", "scenarios", "tests", "docs", "include", "README.md":
         (project / name).symlink_to(REPOSITORY / name)
     with (folder / "said").open("w") as said:
         command = ["nice", HERE / case / "run", project]
@@ -64,8 +66,12 @@ class StillOpen(Exception):
 is_open = pytest.mark.xfail(reason="an open bug", strict=True, raises=StillOpen)
 
 
+def marks_of(case):
+    return [pytest.mark.realtime] if '"lib"' in (HERE / case / "run").read_text() else []
+
+
 @is_open
-@pytest.mark.parametrize("case", CASES)
+@pytest.mark.parametrize("case", [pytest.param(case, marks=marks_of(case)) for case in CASES])
 def test_the_bug_is_mended(case, tmp_path):
     code, said = run_case(case, tmp_path)
     assert code in (0, 1), f"{case} gave no verdict: {said}"
