@@ -53,6 +53,7 @@ enum class Cause : std::uint8_t {
   feed_clock,     ///< a foreign stream's sender is off show time, or drifts from it
   no_time,        ///< on a leg that has its carrier
   stamps,         ///< a network card's have failed, and the kernel's stand in
+  card,           ///< a sound card is late, or far from its rate
 };
 
 struct Alarm {
@@ -106,7 +107,7 @@ constexpr std::string_view name(Cause cause) {
       "margin",     "gaps",        "out-of-place",   "no-grandmaster", "no-backup",  "clock-adrift",  "wrong-time",
       "store",      "duplicate",   "not-understood", "wrong-key",      "other-show", "disk",          "round-trip",
       "reference",  "input",       "fork",           "silence",        "clipping",   "backup-source", "split-sources",
-      "activation", "output",      "feed-clock",     "no-time",        "stamps"};
+      "activation", "output",      "feed-clock",     "no-time",        "stamps",     "card"};
   return kNames[static_cast<int>(cause)];
 }
 

@@ -69,6 +69,10 @@ Wording wording_of(Kind kind) {
     case Kind::take_loss:
       return {"take", Cause::disk, "A take may lack sound at {}", "Its outputs play on, and it records what it can.",
               "Check that machine and its disk. The next `corvane record start` clears this."};
+    case Kind::card:
+      return {
+          "", Cause::card, "The sound card of {} does not keep time", "What it misses is reported as gaps.",
+          "Check its word clock and sample rate. If it is only late, give it a longer period or a quieter machine."};
     case Kind::input:
       return {"", Cause::input, "A stream's source cannot be read by {}", "That stream is not being sent.",
               "Put a missing file beside that machine's show file, or apply a show without it. Check that its sound "

@@ -208,6 +208,7 @@ struct Trouble {
     second_store,     ///< another controller is running on a store of its own
     wrong_file,       ///< the store is empty, and most boxes have another show than the controller's file
     removed_unheard,  ///< a receiver that has been removed may be playing on
+    card,             ///< a sound card is late, or far from its rate
   };
 
   Kind kind = Kind::other_protocol;

@@ -162,6 +162,7 @@ LocalTime ManagedHost::run() {
   if (link_disk_) link_disk_->poll(now);
   outlet_.poll_disk(client_);
   if (auto trouble = disk_.take_trouble()) client_.note_disk_trouble(std::move(*trouble));
+  client_.note_card_trouble(platform_.converters.card_trouble());
   client_.note_recording_trouble(platform_.converters.recording_trouble());
   if (client_.take_news()) client_.settings() && !client_.stands_by() ? follow(*client_.settings()) : stop();
   const bool is_opening = platform_.converters.is_opening_sources();  // asked first, as a failure ends it

@@ -397,6 +397,25 @@ def test_ports_that_an_apply_adds_go_to_the_same_card_though_another_is_now_list
     assert peers_of(hall, "amp:output_2", "amp:talk_1") == [["card:out_2"], ["card:in_1"]]
 
 
+def test_a_server_that_freewheels_is_silenced_and_named(hall, jackd):
+    show = as_file(hall.pace.show(SHOW) + 'controller = [{ name = "control", switch = "core" }]\n', hall.folder / "show.toml")
+    machines = {name: hall.add_machine(name, number) for name, number in {**HOSTS, "control": 6}.items()}
+    machines["gm"].start_node("grandmaster", show)
+    machines["control"].start_node("controller", show, "--store", hall.folder / "control.db")
+    machines["box"].start_node("device", show, "--jack", "--disk", hall.folder / "box")
+    amp = machines["amp"].start_node("device", show, "--disk", hall.folder / "amp")
+    amp.await_line("plays tone")
+
+    def says(*parts):
+        status = machines["control"].run(CORVANE, "status").stdout
+        return all(part in status for part in parts)
+
+    assert hall.run("jack_freewheel", "y").returncode == 0
+    amp.await_that(lambda: says("1 failing", "sound card of box", "freewheeling"))
+    assert hall.run("jack_freewheel", "n").returncode == 0
+    amp.await_that(lambda: says("0 failing"))
+
+
 def test_a_stream_whose_port_cannot_be_made_is_named_too(hall, jackd):
     before = hall.pace.show(SHOW) + 'controller = [{ name = "control", switch = "core" }]\n'
     after = before.replace('from = "box" }', 'from = "box" }, { name = "talk", from = "amp" }')

@@ -73,6 +73,9 @@ class ShowClient {
     report().set_is_opening_inputs(is_opening);
     if (report().input_trouble() != trouble) report().set_input_trouble(std::string(trouble));
   }
+  void note_card_trouble(std::string_view trouble) {
+    if (report().card_trouble() != trouble) report().set_card_trouble(std::string(trouble));
+  }
   void note_recording_trouble(const std::optional<RecorderTrouble>& trouble) {
     report().set_records_takes(trouble.has_value());
     if (!trouble) return;

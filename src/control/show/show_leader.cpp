@@ -384,6 +384,7 @@ void ShowLeader::note_troubles(const Box& box, LocalTime now) {
   troubles.note_total(settings_not_understood, box.member->uid, report.not_understood(), now);
   if (!report.disk_trouble().empty()) troubles.count(disk, box.member->uid, now, report.disk_trouble());
   if (!report.recording_trouble().empty()) troubles.count(recording, box.member->uid, now, report.recording_trouble());
+  if (!report.card_trouble().empty()) troubles.count(card, box.member->uid, now, report.card_trouble());
   if (!report.take_loss().empty()) troubles.count(take_loss, box.member->uid, now, report.take_loss());
   if (!report.input_trouble().empty()) troubles.count(input, box.member->uid, now, report.input_trouble());
   if (box.member->is_keeper && !box.was_given_a_disk()) troubles.count(keeper, box.member->uid, now);
