@@ -984,7 +984,7 @@ components:
                   sent_to: *text
                   state: { enum: [unknown, absent, wrong-format, timing, wrong-rate, playing, other-sender, two-senders, repeated, other-address, port-in-use] }
                   sender: { type: object, description: "The addresses that it is bound to, once there are any", properties: { red: *text, blue: *text } }
-                  is_sender_in_show: { type: boolean, description: "If not, only its device knows the sender" }
+                  is_sender_in_show: { type: boolean, description: "If not, the plant has only learnt the sender" }
                   fast_ppm: { type: number }
                   buffer_ms: { type: number }
                   whole_on: { type: array, items: { enum: [red, blue] } }

@@ -4,31 +4,34 @@
 #include <sodium.h>
 
 #include <algorithm>
-#include <boost/algorithm/string/trim.hpp>
-#include <set>
-#include <sstream>
 
-#include "base/text.hpp"
-#include "control/request.hpp"
+#include "api/token_lines.hpp"
 #include "os/local_user.hpp"
 #include "show/file/document.hpp"
 
 namespace corvane::api {
 namespace {
 
-constexpr std::size_t kShortestToken = 16;
 constexpr std::string_view kScheme = "Bearer ";
-constexpr std::string_view kZoneKey = "zone=";
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
 
-/// Empty unless `limit` is "zone=" and a list of zones.
-std::vector<std::string> zones_in(std::string_view limit) {
-  if (!limit.starts_with(kZoneKey)) return {};
-  std::vector<std::string> zones;
-  for (const std::string_view zone : split(limit.substr(kZoneKey.size()), ','))
-    zones.push_back(boost::trim_copy(std::string(zone)));
-  std::erase(zones, "");
-  return zones;
+/// What both allow.
+Caller lesser_of(Caller old, const Caller& asked) {
+  if (asked.role != old.role) return asked.role < old.role ? asked : old;
+  std::erase_if(old.zones, [&](const std::string& zone) { return std::ranges::count(asked.zones, zone) == 0; });
+  if (old.role == Role::guest && old.zones.empty()) old.role = Role::viewer;
+  return old;
+}
+
+/// What a file with a mistake leaves to a holder.
+std::optional<Caller> left_to(const Access::Holder& holder, const std::vector<TokenLine>& lines) {
+  std::optional<Caller> left;
+  for (const TokenLine& line : lines) {
+    if (std::ranges::count(line.words, holder.token) == 0) continue;
+    if (!left) left = holder.caller;
+    if (line.holder) left = lesser_of(*left, line.holder->caller);
+    if (line.may_demote) left = lesser_of(*left, {Role::viewer, holder.caller.name});
+  }
+  return left;
 }
 
 }  // namespace
@@ -59,42 +62,22 @@ Result<Access> Access::load(const std::filesystem::path& file) {
 
 Result<> Access::replace_tokens(const std::string& text, const std::filesystem::path& file) {
   has_tokens_ = true;
-  std::set<Digest> written;
-  for (const std::string_view line : split(text, '\n')) {
-    std::istringstream words{std::string(line)};
-    for (std::string word; words >> word && !word.starts_with('#');) written.insert(digest_of(word));
-  }
-  Holders kept = *holders_;
-  std::erase_if(kept, [&](const auto& holder) { return !written.contains(holder.first); });
-  Result<> parsed = parse(text, file).map([&](Holders holders) { kept = std::move(holders); });
-  std::atomic_store(&holders_, std::make_shared<const Holders>(std::move(kept)));
-  return parsed;
-}
-
-Result<Access::Holders> Access::parse(const std::string& text, const std::filesystem::path& file) {
-  std::istringstream lines(text.starts_with(kByteOrderMark) ? text.substr(kByteOrderMark.size()) : text);
-  Holders holders;
-  int number = 0;
-  for (std::string line; ++number, std::getline(lines, line);) {
-    std::string role, holder, token, limit;
-    std::getline(std::istringstream(line) >> role >> holder >> token >> std::ws, limit);
-    if (role.empty() || role.starts_with('#')) continue;
-    const bool operates = role == name(Role::operator_);
-    if ((!operates && role != name(Role::viewer)) || token.empty() || holder.size() > control::kLongestName) {
-      return fail("{}:{}: write `operator NAME TOKEN` or `viewer NAME TOKEN`", file.string(), number);
+  const std::vector<TokenLine> lines = token_lines(text);
+  const auto broken = std::ranges::find_if(lines, [](const TokenLine& it) { return !it.mistake.empty(); });
+  const auto holders = std::make_shared<Holders>();
+  if (broken == lines.end()) {
+    for (const TokenLine& line : lines) {
+      if (line.holder) holders->push_back(*line.holder);
     }
-    std::vector<std::string> zones = zones_in(limit);
-    if (!limit.empty() && (!operates || zones.empty()))
-      return fail("{}:{}: only an operator's token may be followed by more, which is `zone=ZONE,ZONE`", file.string(),
-                  number);
-    if (token.size() < kShortestToken) {
-      return fail("{}:{}: that token could be guessed; make one with `openssl rand -hex 16`", file.string(), number);
+  } else {
+    for (const Holder& holder : *holders_) {
+      if (std::optional<Caller> left = left_to(holder, lines)) holders->push_back({holder.token, std::move(*left)});
     }
-    const Role given = !operates ? Role::viewer : zones.empty() ? Role::operator_ : Role::guest;
-    holders.push_back({digest_of(token), {given, holder, std::move(zones)}});
   }
-  if (holders.empty()) return fail("{}: it has no tokens; add a line `operator NAME TOKEN`", file.string());
-  return holders;
+  std::atomic_store(&holders_, std::shared_ptr<const Holders>(holders));
+  if (broken != lines.end()) return fail("{}:{}: {}", file.string(), broken - lines.begin() + 1, broken->mistake);
+  if (holders->empty()) return fail("{}: it has no tokens; add a line `operator NAME TOKEN`", file.string());
+  return {};
 }
 
 Caller Access::identify(const http::Request& request) const {

@@ -36,14 +36,18 @@ class Access {
   using Digest = std::array<unsigned char, 32>;
   static Digest digest_of(std::string_view token);
 
+  struct Holder {
+    Digest token{};
+    Caller caller;
+  };
+
   /// Without tokens, whoever owns the controller is an operator, and the other users of its machine are viewers.
   Access() = default;
 
-  /// A line for each token: ROLE NAME TOKEN, and for a guest zone=ZONE,ZONE after an operator's.
+  /// See token_lines.hpp.
   static Result<Access> load(const std::filesystem::path& file);
 
-  /// Takes the edited `text` of that file. Text with a mistake grants nothing, but still revokes the tokens that it
-  /// lacks.
+  /// Takes the edited `text` of that file. Text with a mistake grants nothing, but still revokes and demotes.
   Result<> replace_tokens(const std::string& text, const std::filesystem::path& file);
 
   void trust_every_user() { trusts_every_user_ = true; }
@@ -64,8 +68,7 @@ class Access {
   bool is_from_peer(const http::Fields& headers) const;
 
  private:
-  using Holders = std::vector<std::pair<Digest, Caller>>;
-  static Result<Holders> parse(const std::string& text, const std::filesystem::path& file);
+  using Holders = std::vector<Holder>;
 
   std::shared_ptr<const Holders> holders_ = std::make_shared<Holders>();  ///< replaced atomically
   bool has_tokens_ = false;                                               ///< still true when the last has been revoked

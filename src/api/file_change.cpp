@@ -28,7 +28,7 @@ struct Lists {
   bool is_show_confirmed = false;
   patch_files::HeardBoxes heard;
   std::string store_trouble;
-  std::vector<control::Notice> notices;  ///< of the devices that take in a feed
+  patch_files::FeedReports notices;  ///< of the devices that take in a feed
   std::uint64_t last_order = 0;
 };
 

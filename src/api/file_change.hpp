@@ -5,6 +5,7 @@
 #include "api/service.hpp"
 #include "api/time_of_day.hpp"
 #include "patch_files/early_patch.hpp"
+#include "patch_files/feed_senders.hpp"
 #include "patch_files/sheet_patch.hpp"
 
 namespace corvane::api {
@@ -29,10 +30,10 @@ inline std::string why_none_can_confirm(const control::ControllerApi& desk) {
 }
 
 /// For patch_files::senders_of().
-inline std::vector<control::Notice> feed_notices(const control::ControllerApi& desk) {
+inline patch_files::FeedReports feed_notices(const control::ControllerApi& desk) {
   std::vector<control::Notice> notices = desk.notices(std::nullopt);
   std::erase_if(notices, [](const control::Notice& it) { return it.report.feeds.empty(); });
-  return notices;
+  return {std::move(notices), desk.show()->feed_senders};
 }
 
 /// The plant as the leader knew it at one moment.

@@ -20,6 +20,7 @@
 #include "show/card_inputs.hpp"
 #include "show/document.hpp"
 #include "show/feeds.hpp"
+#include "show/guest_clocks.hpp"
 #include "show/identity.hpp"
 #include "show/latency.hpp"
 #include "show/revise.hpp"
@@ -45,6 +46,9 @@ std::vector<control::Member> members_of(const show::Show& show) {
     if (node.role == show::Role::controller) member.role = Role::controller;
     if (node.role == show::Role::network_switch) member.role = Role::network_switch;
     member.may_never_speak = node.undescribed || (member.role == Role::network_switch && node.forwards_ptp());
+    member.differs_from_its_file = std::ranges::any_of(node.ports, [&](LinkId link) {
+      return show::inherits_its_clock(show, show.nodes[show.links[link].lower.node]);
+    });
     // A switch speaks under its first uid, though it may have been removed and added again.
     if (member.role == Role::network_switch) member.boxes = member.former_names;
   }
@@ -193,10 +197,22 @@ class SettingsSource {
     }
     return {.timing = {.ports = std::move(all.ports), .stamp_noise = all.stamp_noise, .profile = all.profile},
             .neighbours = std::move(neighbours),
-            .latency = longest_latency_};
+            .latency = longest_latency_,
+            .refused_with_keys = refused_with_keys(node)};
   }
 
  private:
+  std::vector<Uid> refused_with_keys(NodeId at) const {
+    std::vector<Uid> refused;
+    for (const LinkId link : show_.nodes[at].ports) {
+      const show::Node& below = show_.nodes[show_.links[link].lower.node];
+      if (below.removed || !show::refuses_clock_with_keys(show_, below)) continue;
+      refused.push_back(below.uid);
+      if (former_uids_.contains(below.uid)) std::ranges::copy(former_uids_.at(below.uid), std::back_inserter(refused));
+    }
+    return refused;
+  }
+
   const show::Show& show_;
   TimingSource timing_{show_};
   Duration longest_latency_ = show::latencies(show_).longest;
@@ -207,6 +223,15 @@ class SettingsSource {
   std::vector<std::vector<StreamId>> sent_;
   std::vector<std::vector<control::FileRoute>> routes_;
 };
+
+std::vector<control::ResampledFeed> resampled_feeds_of(const show::Show& show) {
+  std::vector<control::ResampledFeed> feeds;
+  for (const show::Stream& stream : show.streams) {
+    if (stream.feed && !stream.removed)
+      feeds.push_back({control::feed_key(stream.media), show.nodes[stream.sender].uid, stream.feed->named_sender()});
+  }
+  return feeds;
+}
 
 /// These hold until a controller's Poll gives those of the routes in force.
 std::map<Uid, media::CatchUpLimits> catch_up_limits_for_any_patch(const control::Plant& plant) {
@@ -236,7 +261,8 @@ control::CompiledShow compile_with(const std::shared_ptr<const show::Show>& show
           },
           show->latency_change,
           show->marks(),
-          [show, source](NodeId node) { return source->of_switch(node); }};
+          [show, source](NodeId node) { return source->of_switch(node); },
+          resampled_feeds_of(*show)};
 }
 
 /// The show's `latency_change` marks a change of any latency, so that senders tell of it. See
@@ -403,6 +429,7 @@ Result<control::CompiledShow> compile_kept(Bytes kept, const std::vector<Bytes>&
 std::uint64_t digest_of_first_file(Bytes document) {
   show::Show file = show::from_document(document).value();
   for (show::Stream& stream : file.streams) stream.wav.clear();
+  for (show::Node& node : file.nodes) node.guest_clock = {};
   return control::digest_of(control::encode(file));
 }
 

@@ -3,6 +3,7 @@
 #include "assembly/routing_settings.hpp"
 #include "assembly/timing_settings.hpp"
 #include "show/addresses.hpp"
+#include "show/guest_clocks.hpp"
 #include "show/latency.hpp"
 
 namespace corvane::assembly {
@@ -29,6 +30,7 @@ fabric::PortGuard guard_against(const show::Show& show, NodeId neighbour, Leg le
 nodes::SwitchConfig switch_config(const show::Show& show, NodeId node) {
   std::vector<fabric::PortKind> kinds;
   std::vector<PortId> serving_only;
+  std::vector<PortId> serving_only_with_keys;
   std::vector<fabric::PortGuard> guards;
   for (const LinkId link : show.nodes[node].ports) {
     const show::Node& below = show.nodes[show.links[link].lower.node];
@@ -38,6 +40,7 @@ nodes::SwitchConfig switch_config(const show::Show& show, NodeId node) {
     const bool unelectable =
         below.role == show::Role::wall_socket && show.timing.election == timing::ElectionKind::show;
     if (below.refuse_clock || unelectable) serving_only.push_back(show.links[link].upper.port);
+    if (show::refuses_clock_with_keys(show, below)) serving_only_with_keys.push_back(show.links[link].upper.port);
   }
   const nodes::Peers controllers = controllers_of(show);
   return {show::address_of(node, show.nodes[node].network),
@@ -51,7 +54,8 @@ nodes::SwitchConfig switch_config(const show::Show& show, NodeId node) {
           controllers,
           serving_only,
           guards,
-          show.marks()};
+          show.marks(),
+          serving_only_with_keys};
 }
 
 }  // namespace corvane::assembly

@@ -52,8 +52,9 @@ class StoreAndServer final : public assembly::ControllerServices {
     return api::osc::Gateway::open(service_, settings).map([this](auto gateway) { osc_ = std::move(gateway); });
   }
 
-  void follow_tokens(const std::filesystem::path& file) {
-    token_watcher_ = api::watch_tokens(file, *service_.listener, service_.router);
+  void follow_tokens(const std::filesystem::path& file, const std::filesystem::path& state) {
+    api::TokenLedger ledger({file.string() + ".ledger", state.string() + ".tokens"});
+    token_watcher_ = api::watch_tokens(file, std::move(ledger), *service_.listener, service_.router);
   }
 
   void start() { service_.start(); }
@@ -311,7 +312,7 @@ Result<std::unique_ptr<assembly::ControllerServices>> ControllerArguments::open(
   auto office = std::make_unique<StoreAndServer>(show, node, std::move(kept), std::move(*server), *access,
                                                  std::move(*log), launcher);
   if (!is_etcd(store)) office->fold_at_the_end(store);
-  if (!tokens.empty()) office->follow_tokens(tokens);
+  if (!tokens.empty()) office->follow_tokens(tokens, state_file(show.nodes[node].name));
   if (const Result<> taken = osc.empty() ? Result<>() : office->take_osc(osc_of(*this)); !taken)
     return tl::unexpected(taken.error());
   if (nmos.empty()) {

@@ -147,6 +147,8 @@ void print_status(const Json& keys) {
   if (oldest < in_use) fmt::print("Generation {} is still accepted, until every node has the new one.\n", oldest);
   const std::vector<std::string> waiting = keys["waiting_for"];
   fmt::print("{}{}.\n", waiting.empty() ? "Every node is up to date" : "Waiting for ", fmt::join(waiting, ", "));
+  if (oldest < in_use && !waiting.empty())
+    fmt::print("If those are off for good, or are other makers' switches, run `corvane key retire`.\n");
   if (keys["trouble"].is_string()) fmt::print("{}\n", keys["trouble"].get<std::string>());
 }
 

@@ -78,7 +78,6 @@ void await_feed(ControllerClient& client, const std::string& stream) {
   }
   if (feed.is_null()) return;
   if (!client.wants_json()) fmt::print("{} is {}\n", stream, feed_text(feed));
-  // The device knows its sender now. A spare, or a box that has lost its disk, can learn it only from the show.
   if (feed["state"] != "playing" || feed["is_sender_in_show"] != false || !feed.contains("sender")) return;
   if (const Result<Exit> bound = client.follow_up("PUT", sender_path(stream), feed["sender"]); !bound)
     fmt::print(stderr, "corvane: the show does not name its sender yet: {}\n", bound.error().message);

@@ -36,6 +36,16 @@ Key derive_key(const Key& key, std::string_view purpose) {
   return keyed_digest(key, {reinterpret_cast<const std::uint8_t*>(purpose.data()), purpose.size()});
 }
 
+std::uint64_t mark_of(const Key& key, std::string_view purpose) {
+  return load_be<std::uint64_t>(derive_key(key, purpose).data());
+}
+
+std::uint64_t lock_of(std::uint64_t secret) {
+  Key key{};
+  store_be(key.data(), secret);
+  return mark_of(key, "lock");
+}
+
 KeyGeneration KeyGeneration::of_show(Generation number, const Key& secret) {
   return {number, secret, derive_key(secret, "plant")};
 }

@@ -64,9 +64,21 @@ struct Keyring {
 /// Keyed BLAKE2b.
 Key derive_key(const Key& key, std::string_view purpose);
 
+/// Names a key or a secret, and does not give it away.
+std::uint64_t mark_of(const Key& key, std::string_view purpose);
+std::uint64_t lock_of(std::uint64_t secret);
+
 /// Authenticated encryption. The nonce is a keyed digest of the content, so the same content gives the same bytes.
 Blob encrypt(Bytes content, const Key& key);
 std::optional<Blob> decrypt(Bytes encrypted, const Key& key);
+
+/// The generations before this one are retired.
+struct Retirement {
+  Generation before = 0;
+  std::uint64_t mark = 0;  ///< of that generation's key, since another key file has the same numbers
+
+  bool operator==(const Retirement&) const = default;
+};
 
 /// A node's keys while it runs. This class keeps them in memory; a world that has files overrides it.
 class KeyStore {
@@ -99,6 +111,10 @@ class KeyStore {
   /// Reads a controller's key file again. Returns what is wrong with the file, for people, or an empty string.
   /// `used` is the latest generation of ring() with which a box has been heard since the last call.
   virtual std::string reload(Generation /*used*/) { return {}; }
+
+  /// What a controller keeps with its keys, so that it outlives the store.
+  virtual std::vector<Retirement> retirements() const { return {}; }
+  virtual void keep(Retirement /*retirement*/) {}
 
  private:
   Keyring ring_;

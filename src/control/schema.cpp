@@ -94,7 +94,7 @@ CORVANE_FIELDS(media::CatchUpLimits, safe_percent, most_percent);
 CORVANE_FIELDS(NodeSettings, transport, show, show_name, uid, name, has_controller, timing, latency, mute_when_unlocked,
                outputs, inputs, file_routes, retired, latency_change, dscp, start, catch_up, output_labels, own_latency,
                own_latencies);
-CORVANE_FIELDS(SwitchSettings, version, timing, neighbours, latency);
+CORVANE_FIELDS(SwitchSettings, version, timing, neighbours, latency, refused_with_keys);
 CORVANE_FIELDS(Beacon, life, sequence, red_address, blue_address, claim);
 CORVANE_FIELDS(SettingsRecord, box, settings);
 

@@ -321,6 +321,16 @@ std::string switches_in(const fs::path& root) {
          show::file::read_text(folder / "blue.toml").value_or("");
 }
 
+/// A machine's folder may be copied again long after a token was revoked, so where it can it has the plant's own file.
+void share_tokens(const fs::path& out, const fs::path& copy) {
+  if (!fs::exists(copy)) return;
+  const fs::path link = copy.string() + ".link";
+  std::error_code cannot;
+  fs::create_hard_link(fs::canonical(out / kTokens), link, cannot);
+  if (!cannot) fs::permissions(link, fs::status(copy).permissions(), cannot);
+  cannot ? void(fs::remove(link)) : fs::rename(link, copy);
+}
+
 Result<> write_machine(Deployment& deployment, show::MachineId machine, const fs::path& out) {
   const fs::path root = out / deployment.machines.list[machine].name;
   const KeyPair earlier = read_key_pair(root / "etc/corvane" / kMachine);
@@ -335,6 +345,7 @@ Result<> write_machine(Deployment& deployment, show::MachineId machine, const fs
     make_folders(root, path);
     if (Result<> written = write_file(root / path, file); !written) return written;
   }
+  share_tokens(out, root / "etc/corvane" / kTokens);
   if (!earlier_switches.empty() && switches_in(root) != earlier_switches)
     deployment.changed_switches.push_back(deployment.machines.list[machine].name);
   return {};

@@ -49,6 +49,7 @@ Switch::Switch(const SwitchConfig& config, const platform::Platform& platform, p
       ports_(ports),
       kinds_(config.ports),
       serving_only_(config.serving_only),
+      serving_only_with_keys_(config.serving_only_with_keys),
       guards_(config.guards),
       carrier_(config.ports.size()),
       stations_(config.ports.size()),
@@ -91,6 +92,14 @@ void Switch::on_frame(PortId port, Bytes bytes, LocalTime arrived) {
   if (is_snooped(frame->datagram.destination.address)) return forward_multicast(port, *frame, bytes);
   if (frame->datagram.destination.address == address_) return on_own_datagram(port, *frame);
   forward_by_station(port, *frame, bytes);
+  if (boundary_ && frame->datagram.destination == wire::Endpoint{control::kBeaconGroup, control::kUdpPort})
+    on_beacon(frame->datagram);
+}
+
+// A controller may run on a device's box, or be newer than this switch's file.
+void Switch::on_beacon(const wire::Datagram& datagram) {
+  if (const std::optional<Uid> controller = status_reporter_.on_beacon(network_, datagram))
+    heard_controllers_.learn(*controller, network_, datagram.source.address, clock_.now());
 }
 
 void Switch::on_own_datagram(PortId port, const wire::Frame& frame) {
@@ -114,7 +123,9 @@ void Switch::follow(const control::SwitchSettings& settings) {
   audio_lifetime_ = std::max(audio_lifetime_, settings.latency);
   timing_.stamp_noise = settings.timing.stamp_noise;
   timing_.profile = settings.timing.profile;
+  serving_only_with_keys_.clear();
   for (PortId port = 0; port < neighbours_.size(); ++port) {
+    if (std::ranges::count(settings.refused_with_keys, neighbours_[port]) > 0) serving_only_with_keys_.push_back(port);
     const auto found = std::ranges::find(settings.neighbours, neighbours_[port]);
     if (found != settings.neighbours.end())
       timing_.ports[port] = settings.timing.ports[static_cast<std::size_t>(found - settings.neighbours.begin())];
@@ -142,9 +153,14 @@ void Switch::send_status() {
   reports = std::move(own);
 }
 
+bool Switch::serves_only(PortId port) const {
+  return std::ranges::count(serving_only_, port) > 0 ||
+         (keys_.ring().is_secret() && std::ranges::count(serving_only_with_keys_, port) > 0);
+}
+
 // This is the only place where the switch treats PTP unlike other traffic.
 void Switch::on_timing(PortId port, const wire::Frame& frame, Bytes bytes, LocalTime arrived) {
-  if (std::ranges::count(serving_only_, port) > 0 && !only_asks(frame.datagram.payload, boundary_.has_value())) {
+  if (serves_only(port) && !only_asks(frame.datagram.payload, boundary_.has_value())) {
     return reporter_.discarded(port, Discard::unwanted);
   }
   if (!boundary_ && !transparent_) return forward_by_station(port, frame, bytes);
@@ -225,7 +241,8 @@ void Switch::gauge_ports() {
 
 void Switch::send(Leg leg, Uid to, Bytes datagram) {
   if (leg != network_) return;
-  const wire::Endpoint controller{controllers_.at(to)[leg], control::kUdpPort};
+  const std::optional<wire::Ipv4> heard = heard_controllers_.find(to, leg);
+  const wire::Endpoint controller{heard ? *heard : controllers_.at(to)[leg], control::kUdpPort};
   wire::FrameBuffer buffer;
   const Bytes frame =
       wire::build_udp_frame(buffer, {{address_, control::kUdpPort}, controller, marks_.control, datagram});

@@ -31,6 +31,7 @@ struct SwitchConfig {
   std::vector<PortId> serving_only;       ///< where a guest may ask for the time, and not offer it
   std::vector<fabric::PortGuard> guards;  ///< by PortId. A port without one lets all in
   wire::Marks marks;
+  std::vector<PortId> serving_only_with_keys{};  ///< until a controller's settings say otherwise
 };
 
 class Switch final : public platform::Node,
@@ -49,6 +50,7 @@ class Switch final : public platform::Node,
  private:
   void on_timing(PortId port, const wire::Frame& frame, Bytes bytes, LocalTime arrived);
   void on_own_datagram(PortId port, const wire::Frame& frame);
+  void on_beacon(const wire::Datagram& datagram);
   void on_igmp(PortId port, const wire::Frame& frame);
   void forward_multicast(PortId ingress, const wire::Frame& frame, Bytes bytes);
   void forward_by_station(PortId ingress, const wire::Frame& frame, Bytes bytes);
@@ -61,6 +63,7 @@ class Switch final : public platform::Node,
   control::KeyStore& keys() override { return keys_; }
   void pass_on(PortId port, Bytes frame);
   bool is_taken(PortId port) const { return kinds_[port] == fabric::PortKind::host && stations_.any_on(port); }
+  bool serves_only(PortId port) const;
   void gauge_ports();
   void send_status();
   LocalTime keep_settings();
@@ -75,6 +78,7 @@ class Switch final : public platform::Node,
   platform::Ports& ports_;
   std::vector<fabric::PortKind> kinds_;
   std::vector<PortId> serving_only_;
+  std::vector<PortId> serving_only_with_keys_;
   std::vector<fabric::PortGuard> guards_;
   std::vector<bool> carrier_;
   fabric::Stations stations_;
@@ -91,7 +95,8 @@ class Switch final : public platform::Node,
   std::vector<Gauge> gauges_;
   LocalTime gauged_at_;
   Leg network_;
-  Peers controllers_;
+  Peers controllers_;  ///< as its file has them
+  AddressBook heard_controllers_{Peers{}};
   StatusReporter status_reporter_;
   timing::Settings timing_;
   std::vector<Uid> neighbours_;

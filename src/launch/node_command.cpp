@@ -97,6 +97,10 @@ Result<> load_keys(const assembly::Boot& boot, const Arguments& arguments, bool 
     return fail("--key: {} has the keys of {}; a controller needs the show's", options.key_file.string(),
                 options.keys.box);
   }
+  if (!options.keys.box.empty() && options.keys.box != boot.name) {
+    return fail("--key: {0} has the keys of {1}, not of {2}; run `corvane key box show.key {2}` at the controller",
+                options.key_file.string(), options.keys.box, boot.name);
+  }
   if (is_controller || !options.keys.box.empty()) return {};
   if (options.controller) options.controller->keys = options.keys;
   options.keys = options.keys.for_box(boot.name);

@@ -21,7 +21,7 @@ constexpr Duration kAlarmAfter = 2500ms;
 
 }  // namespace
 
-bool FeedBinder::follow(FeedBinding binding, PerLeg<wire::Ipv4> named) {
+FeedBinding overruled(FeedBinding binding, PerLeg<wire::Ipv4> named) {
   const auto is_named = [&](Leg leg) { return named[leg] != wire::Ipv4{}; };
   const auto agrees = [&](Leg leg) { return is_named(leg) && named[leg] == binding.addresses[leg]; };
   const auto differs = [&](Leg leg) { return is_named(leg) && !agrees(leg) && binding.addresses[leg] != wire::Ipv4{}; };
@@ -31,7 +31,11 @@ bool FeedBinder::follow(FeedBinding binding, PerLeg<wire::Ipv4> named) {
   for (const Leg leg : kLegs) {
     if (is_named(leg)) binding.addresses[leg] = named[leg];
   }
-  binding_ = binding;
+  return binding;
+}
+
+bool FeedBinder::follow(FeedBinding binding, PerLeg<wire::Ipv4> named) {
+  binding_ = overruled(std::move(binding), named);
   const auto is_wrong = [&](Leg leg) { return taken_[leg] && is_barred(leg, *taken_[leg]); };
   const auto leads = [&](Leg leg) { return taken_[leg] && may_lead(leg); };
   if (std::ranges::none_of(kLegs, is_wrong) && std::ranges::any_of(kLegs, leads)) return false;

@@ -21,6 +21,9 @@ struct FeedBinding {
   bool operator==(const FeedBinding&) const = default;
 };
 
+/// The `named` addresses outrank the binding, and the rest of it stays only if it is of that same sender.
+FeedBinding overruled(FeedBinding binding, PerLeg<wire::Ipv4> named);
+
 /// A feed is bound to the first sender that is alone for as long as it takes to time it, unless the show names one.
 /// For the first lane. Safe in real time.
 class FeedBinder {

@@ -72,4 +72,13 @@ bool can_carry(const Stream& own, const ForeignFeed& feed) {
   return source && audio && audio->channels == source->channels();
 }
 
+PerLeg<wire::Ipv4> ForeignFeed::named_sender() const {
+  const Stream described = source().stream;
+  PerLeg<wire::Ipv4> named = senders;
+  for (const Leg leg : kLegs) {
+    if (named[leg] == wire::Ipv4{}) named[leg] = described.flows[leg].source;
+  }
+  return named;
+}
+
 }  // namespace corvane::media

@@ -45,6 +45,9 @@ struct ForeignFeed {
   /// For one that has been checked, as each is in a show that has been loaded.
   FeedSource source() const;
 
+  /// `senders`, or else what the SDP says.
+  PerLeg<wire::Ipv4> named_sender() const;
+
   bool operator==(const ForeignFeed&) const = default;
 };
 

@@ -18,8 +18,11 @@ std::unique_ptr<platform::Disk> mount_link_disk(const Options& options) {
 
 std::unique_ptr<control::KeyStore> mount_show_keys(const Options& options, const control::Keyring& keys) {
   if (options.key_file.empty()) return std::make_unique<control::KeyStore>();
+  const std::filesystem::path note = options.key_file.string() + ".retired";
   const char* state = std::getenv("STATE_DIRECTORY");
-  return os::watch_key_file(options.key_file, keys, state ? std::filesystem::path(state) / "used.key" : "");
+  if (state == nullptr) return os::watch_key_file(options.key_file, keys, {}, {note});
+  const std::filesystem::path folder = state;
+  return os::watch_key_file(options.key_file, keys, folder / "used.key", {note, folder / "used.key.retired"});
 }
 
 std::unique_ptr<control::KeyStore> mount_keys(const Options& options) {

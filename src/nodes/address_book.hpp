@@ -13,6 +13,9 @@ namespace corvane::nodes {
 
 using Peers = std::map<Uid, PerLeg<wire::Ipv4>>;
 
+/// Any box of the plant can forge a beacon, and every report goes to every controller.
+inline constexpr std::size_t kMostControllers = 8;
+
 class AddressBook {
  public:
   /// An address is kept until it has been silent for this long, so that a replay from elsewhere diverts nothing.

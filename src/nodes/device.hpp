@@ -71,6 +71,7 @@ class Device final : public platform::Host, private media::ReceiverActions, priv
   void hear_keeper(const control::proto::LatestStates& page);
   /// Whether it has asked the keepers since the last call. It may be one, and no network brings a box its own notice.
   bool take_question() { return std::exchange(has_asked_, false); }
+  const control::FeedSenders* take_feed_senders() { return feeds_.take_senders(); }
   /// Or would have, with routes: its wait for a controller is over.
   bool has_played() const { return keeper_ && keeper_->has_played(); }
   bool has_missed_a_command(media::SampleTime last) const { return latest_.has_missed_a_command(last, show_version_); }

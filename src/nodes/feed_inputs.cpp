@@ -36,16 +36,20 @@ void FeedInputs::follow(const FeedConfigs& configs) {
   for (const auto& [stream, config] : configs) {
     const media::FeedSource source = config.feed.source();
     const auto old = before.find(stream);
-    Feed& feed =
-        feeds_[stream] = {nullptr, config.key, {range_of(config), config.feed.senders, store_.recall(config.key)}};
+    const media::FeedSettings settings{range_of(config), config.feed.senders, recall(config.key, config.awaits_plant)};
+    Feed& feed = feeds_[stream] = {nullptr, config.key, config.awaits_plant, settings};
     if (old != before.end() && old->second.input->source() == source && old->second.key == config.key) {
-      feed.settings.recalled = old->second.settings.recalled;
+      if (old->second.settings.recalled) feed.settings.recalled = old->second.settings.recalled;
       feed.input = old->second.input;
       feed.input->configure(feed.settings);
     } else {
       feed.input = std::make_shared<media::FeedInput>(source, feed.settings);
     }
   }
+  has_news_ |=
+      std::erase_if(senders_, [&](const auto& sender) {
+        return std::ranges::none_of(configs, [&](const auto& each) { return each.second.key == sender.first; });
+      }) > 0;
   std::vector<std::uint16_t> unicast_ports;
   for_each_flow(feeds_, [&](Leg leg, const media::Flow& flow) {
     flow.group.address.is_multicast() ? network_.join(leg, flow.group, flow.source)
@@ -61,16 +65,27 @@ void FeedInputs::follow(const FeedConfigs& configs) {
 LocalTime FeedInputs::run(LocalTime now) {
   if (now < due_) return due_;
   for (auto& [stream, feed] : feeds_) {
-    if (const auto& report = feed.input->report(); report.settings == feed.settings)
-      store_.save(feed.key, report.binding);
+    const auto& report = feed.input->report();
+    if (!feed.settings.recalled || report.settings != feed.settings) continue;
+    store_.save(feed.key, report.binding);
+    note_sender(feed.key, report.binding.addresses);
   }
   if (store_.run(now)) {
     for (auto& [stream, feed] : feeds_) {
-      feed.settings.recalled = store_.recall(feed.key);
+      feed.settings.recalled = recall(feed.key, feed.awaits_plant);
       feed.input->configure(feed.settings);
     }
   }
   return due_ = now + kBetweenLooks;
+}
+
+std::optional<media::FeedBinding> FeedInputs::recall(const std::string& key, bool awaits_plant) const {
+  const std::optional<media::FeedBinding> binding = store_.recall(key);
+  return binding && (binding->has_address() || !awaits_plant) ? binding : std::nullopt;
+}
+
+void FeedInputs::note_sender(const std::string& key, PerLeg<wire::Ipv4> addresses) {
+  has_news_ |= std::exchange(senders_[key], addresses) != addresses;
 }
 
 std::shared_ptr<media::FeedInput> FeedInputs::input_of(Uid stream) const {

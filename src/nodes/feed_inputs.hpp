@@ -3,8 +3,10 @@
 
 #include <map>
 #include <memory>
+#include <utility>
 #include <vector>
 
+#include "control/show/show_messages.hpp"
 #include "media/feed_input.hpp"
 #include "nodes/feed_binding_store.hpp"
 #include "platform/media_thread.hpp"
@@ -14,8 +16,9 @@ namespace corvane::nodes {
 
 struct FeedConfig {
   media::ForeignFeed feed;
-  Duration skew_window{};  ///< of the device
-  std::string key{};       ///< on the disk. A stream that is added again, or given another source, has another
+  Duration skew_window{};     ///< of the device
+  std::string key{};          ///< on the disk
+  bool awaits_plant = false;  ///< which may know its sender. Until then it takes only the one that the disk has
 };
 
 /// By the uid of the stream that each is sent on as.
@@ -35,6 +38,9 @@ class FeedInputs {
   /// Saves what the feeds have learnt of their senders. Returns when it should next run.
   LocalTime run(LocalTime now);
 
+  /// Those that its feeds are bound to, once after each change.
+  const control::FeedSenders* take_senders() { return std::exchange(has_news_, false) ? &senders_ : nullptr; }
+
   /// Null unless that stream carries a feed.
   std::shared_ptr<media::FeedInput> input_of(Uid stream) const;
 
@@ -49,15 +55,20 @@ class FeedInputs {
   struct Feed {
     std::shared_ptr<media::FeedInput> input;
     std::string key;
+    bool awaits_plant = false;
     media::FeedSettings settings;
   };
 
+  std::optional<media::FeedBinding> recall(const std::string& key, bool awaits_plant) const;
+  void note_sender(const std::string& key, PerLeg<wire::Ipv4> addresses);
   media::FeedState cause_of_absence(const media::FeedSource& source) const;
 
   platform::Network& network_;
   platform::MediaThread* lanes_;
   FeedBindingStore store_;
   std::map<Uid, Feed> feeds_;
+  control::FeedSenders senders_;
+  bool has_news_ = false;
   LocalTime due_;
 };
 

@@ -7,9 +7,6 @@
 namespace corvane::nodes {
 namespace {
 
-/// Any box of the plant can forge a beacon, and every report goes to every controller.
-constexpr std::size_t kMostControllers = 8;
-
 platform::Platform with_disk(const platform::Platform& platform, platform::Disk& disk) {
   platform::Platform copy{platform.clock, platform.converters, platform.reporter,
                           disk,           platform.keys,       platform.entropy};
@@ -177,6 +174,8 @@ LocalTime ManagedHost::run() {
     stirred_ = true;
     notices_due = now;
   }
+  if (const control::FeedSenders* senders = device_ ? device_->take_feed_senders() : nullptr)
+    client_.note_feed_senders(*senders);
   const LocalTime client_due = client_.run(now);
   return std::min({host_due, client_due, notices_due, disk_.next_poll(now),
                    link_disk_ ? link_disk_->next_poll(now) : LocalTime::never()});
@@ -194,9 +193,11 @@ DeviceConfig ManagedHost::device_config(const control::NodeSettings& settings) c
   config.latency_change = settings.latency_change;
   for (const control::Input& input : settings.inputs) {
     config.streams.push_back(input.source.stream);
-    if (const media::Stream& stream = input.source.stream; input.feed)
-      config.feeds[stream.uid] = {*input.feed, input.skew_window,
-                                  fmt::format("{:08x}-{:08x}-{:08x}", stream.uid, stream.birth, stream.ssrc_salt)};
+    if (const media::Stream& stream = input.source.stream; input.feed) {
+      const bool has_only_a_file = settings.has_controller && settings.show.version == 0;
+      config.feeds[stream.uid] = {*input.feed, input.skew_window, control::feed_key(stream),
+                                  has_only_a_file && input.feed->named_sender() == PerLeg<wire::Ipv4>{}};
+    }
     if (announces_) config.announced.push_back(input.source);
     if (announces_ && !input.labels.empty()) config.labels[input.source.stream.uid] = input.labels;
   }

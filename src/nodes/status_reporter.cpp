@@ -75,6 +75,19 @@ bool StatusReporter::on_datagram(const wire::Datagram& datagram, Timekeeper* tim
   return delivery.authentic;
 }
 
+std::optional<Uid> StatusReporter::on_beacon(Leg leg, const wire::Datagram& datagram) {
+  if (control::ControlTransport::recipient_of(datagram.payload) != control::ControlTransport::kEveryone) return {};
+  const control::ControlTransport::Delivery delivery = transport_.receive(datagram.payload);
+  const auto* beacon = delivery.message ? std::get_if<control::Beacon>(&*delivery.message) : nullptr;
+  if (beacon == nullptr || beacon->is_replayed(leg, datagram.source.address.bits)) return {};
+  if (std::ranges::count(controllers_, delivery.from) > 0) return delivery.from;
+  if (controllers_.size() >= kMostControllers) return {};
+  std::vector<Uid> controllers = controllers_;
+  controllers.push_back(delivery.from);
+  set_controllers(std::move(controllers));
+  return delivery.from;
+}
+
 bool StatusReporter::look(const Timekeeper& timekeeper) {
   const LocalTime now = clock_.now();
   look_at_ = std::min(now + kLookInterval, send_at_);

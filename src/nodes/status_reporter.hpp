@@ -34,6 +34,9 @@ class StatusReporter {
   /// False if the datagram is not authentic.
   bool on_datagram(const wire::Datagram& datagram, Timekeeper* timekeeper);
 
+  /// The controller that sent it, if it is a beacon, and from that controller's own address. Reports then go there too.
+  std::optional<Uid> on_beacon(Leg leg, const wire::Datagram& datagram);
+
   std::optional<control::SwitchSettings> take_settings() { return std::exchange(settings_, std::nullopt); }
 
   /// Has the next status report go at once, unless the node has only just started.

@@ -106,10 +106,21 @@ bool follows(const Keyring& ring, const Keyring& earlier) {
   return is_same_plant(ring, earlier) && !conflict_between(ring, earlier) && progress(ring) > progress(earlier);
 }
 
+/// Gives it back unless one was written. A service can write only to its state folder.
+std::optional<control::Retirement> note_retirement(const std::vector<fs::path>& notes, control::Retirement retirement) {
+  const std::string text = fmt::format("{} {}\n", retirement.before, retirement.mark);
+  const auto write = [&](const fs::path& note) { return write_secret_file(note, text).has_value(); };
+  return std::ranges::count_if(notes, write) > 0 ? std::nullopt : std::optional(retirement);
+}
+
 class WatchedKeys final : public control::KeyStore {
  public:
-  WatchedKeys(fs::path file, Keyring read, fs::path copy)
-      : KeyStore(std::move(read)), file_(std::move(file)), copy_(std::move(copy)) {
+  WatchedKeys(fs::path file, Keyring read, fs::path copy, std::vector<fs::path> notes)
+      : KeyStore(std::move(read)), file_(std::move(file)), copy_(std::move(copy)), notes_(std::move(notes)) {
+    for (const fs::path& note : notes_) {
+      if (control::Retirement read_back; std::ifstream(note) >> read_back.before >> read_back.mark)
+        retirements_.push_back(read_back);
+    }
     if (Result<Keyring> copied = read_keys(copy_)) used_ = std::move(*copied);
     follow(ring());
   }
@@ -119,8 +130,16 @@ class WatchedKeys final : public control::KeyStore {
     if (used_ && (must_write_ || has_failed)) std::ignore = write_secret_file(copy_, text_of(*used_));
   }
 
+  std::vector<control::Retirement> retirements() const override { return retirements_; }
+
+  void keep(control::Retirement retirement) override {
+    if (!notes_.empty()) unwritten_ = retirement;
+    write_notes();
+  }
+
   std::string reload(control::Generation used) override {
     copy_up_to(used);
+    write_notes();
     const Result<Keyring> read = read_key_file(file_);
     if (!read) return read.error().message;
     if (!read->box.empty()) return file_.string() + " now holds the keys of one box, and not the show's";
@@ -163,8 +182,20 @@ class WatchedKeys final : public control::KeyStore {
     must_write_ = true;
   }
 
+  /// The caller's thread also takes mutes, so another writes. If none can be written, that is tried again.
+  void write_notes() {
+    if (noting_.valid() && noting_.wait_for(0s) != std::future_status::ready) return;
+    if (noting_.valid() && !unwritten_) unwritten_ = noting_.get();
+    if (unwritten_) noting_ = std::async(std::launch::async, note_retirement, notes_, *unwritten_);
+    unwritten_.reset();
+  }
+
   fs::path file_;
   fs::path copy_;
+  std::vector<fs::path> notes_;
+  std::vector<control::Retirement> retirements_;  ///< that they held at the start
+  std::optional<control::Retirement> unwritten_;
+  std::future<std::optional<control::Retirement>> noting_;
   std::optional<Keyring> used_;  ///< what `copy_` holds, or is about to
   bool must_write_ = false;
   std::future<Result<>> writing_;
@@ -308,8 +339,9 @@ Key random_key() {
   return key;
 }
 
-std::unique_ptr<control::KeyStore> watch_key_file(fs::path file, Keyring read, fs::path copy) {
-  return std::make_unique<WatchedKeys>(std::move(file), std::move(read), std::move(copy));
+std::unique_ptr<control::KeyStore> watch_key_file(fs::path file, Keyring read, fs::path copy,
+                                                  std::vector<fs::path> notes) {
+  return std::make_unique<WatchedKeys>(std::move(file), std::move(read), std::move(copy), std::move(notes));
 }
 
 std::unique_ptr<control::KeyStore> keep_box_keys(const std::optional<fs::path>& file, const Keyring& given,

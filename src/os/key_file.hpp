@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/result.hpp"
 #include "control/keyring.hpp"
@@ -29,8 +30,10 @@ control::Key random_key();
 
 /// A controller's keys, which follow `file` as it is edited. A file that has gone bad leaves them as they were.
 /// Those that boxes have used are also kept in `copy`, which outranks an earlier file of the same plant.
+/// The last retirement is kept in each of `notes` that can be written.
 std::unique_ptr<control::KeyStore> watch_key_file(std::filesystem::path file, control::Keyring read,
-                                                  std::filesystem::path copy = {});
+                                                  std::filesystem::path copy = {},
+                                                  std::vector<std::filesystem::path> notes = {});
 
 /// A box's keys. Those that controllers send it are kept in `file`, encrypted with the keys that it was `given`, so
 /// giving it another key file discards them. Without a file they last until the node stops.

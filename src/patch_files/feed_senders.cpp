@@ -22,15 +22,18 @@ PerLeg<wire::Ipv4> sender_of(const media::ForeignFeed& feed, PerLeg<wire::Ipv4> 
 
 }  // namespace
 
-FeedSenders senders_of(const show::Show& running, const std::vector<control::Notice>& notices) {
+FeedSenders senders_of(const show::Show& running, const FeedReports& reports) {
   std::map<std::pair<NodeId, Uid>, PerLeg<wire::Ipv4>> bound;
-  for (const control::Notice& notice : notices) {
+  for (const control::Notice& notice : reports.notices) {
     for (const media::FeedStatus& status : notice.report.feeds) bound[{notice.node, status.stream}] = status.senders;
   }
   FeedSenders senders;
   for (const show::Stream& stream : running.streams) {
     if (!stream.feed || stream.removed) continue;
-    const PerLeg<wire::Ipv4> known = sender_of(*stream.feed, bound[{stream.sender, stream.media.uid}]);
+    PerLeg<wire::Ipv4> heard = bound[{stream.sender, stream.media.uid}];
+    const auto learnt = reports.learnt.find(control::feed_key(stream.media));
+    if (heard == PerLeg<wire::Ipv4>{} && learnt != reports.learnt.end()) heard = learnt->second;
+    const PerLeg<wire::Ipv4> known = sender_of(*stream.feed, heard);
     if (known != PerLeg<wire::Ipv4>{}) senders[stream.name] = known;
   }
   return senders;

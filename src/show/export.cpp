@@ -18,6 +18,7 @@
 #include "show/card_inputs.hpp"
 #include "show/file/defaults.hpp"
 #include "show/file/node_keys.hpp"
+#include "show/guest_clocks.hpp"
 #include "show/identity.hpp"
 #include "show/revise.hpp"
 #include "show/tree.hpp"
@@ -139,7 +140,8 @@ void list_node(Listing& out, const Show& show, NodeId id, bool names_voters) {
     out.put("ptp", word_for(node.ptp, kPtpWords), word_for(usual.ptp, kPtpWords));
     out.put("timing_priority", node.timing_priority, usual.timing_priority);
   }
-  if (node.role == Role::wall_socket) out.put("refuse_clock", node.refuse_clock, usual.refuse_clock);
+  if (node.refuse_clock || node.guest_clock == GuestClock::welcome || inherits_its_clock(show, node))
+    out.put("refuse_clock", node.refuse_clock);
   if (!node.runs_on.empty()) out.put("on", node.runs_on);
   if (node.may_lead) out.put("grandmaster", true);
   if (node.is_grandmaster()) {

@@ -8,6 +8,7 @@
 #include "show/backups.hpp"
 #include "show/box_names.hpp"
 #include "show/card_inputs.hpp"
+#include "show/guest_clocks.hpp"
 #include "show/identity.hpp"
 #include "show/labels.hpp"
 #include "show/revision_checks.hpp"
@@ -113,6 +114,17 @@ void revise_nodes(const std::vector<Node>& current, const Show& file, const Posi
     next.ports.assign(next.role == Role::network_switch ? 0 : 2, kUnmatched);
     next.voter = next.keeper = false;
     nodes.push_back(std::move(next));
+  }
+}
+
+/// A file that was written for an earlier default must not take a show's clock away.
+void keep_inherited_clocks(const Show& current, Show& next) {
+  if (has_stock_election(next) && !has_stock_election(current)) return;
+  for (std::size_t each = 0; each < current.nodes.size(); ++each) {
+    const Node& old = current.nodes[each];
+    Node& node = next.nodes[each];
+    const bool is_unsaid = node.guest_clock == GuestClock::by_default && !node.refuse_clock;
+    if (is_unsaid && old.guest_clock == GuestClock::inherited && !old.refuse_clock) node.guest_clock = old.guest_clock;
   }
 }
 
@@ -294,6 +306,7 @@ Result<Show> revise(const Show& current, const Show& file, std::uint32_t birth) 
   const Positions streams = match(current.streams, file.streams);
   revise_nodes(current.nodes, file, nodes, birth, next.nodes);
   keep_box_names(current, next);
+  keep_inherited_clocks(current, next);
   revise_links(current, file, nodes, next);
   revise_streams(file, streams, nodes, birth, next.streams);
   free_groups_of_returning_streams(current, file, streams, next);

@@ -11,7 +11,7 @@ CORVANE_FIELDS(show::Node, name, role, kind, network, zone, ports, oscillator, p
                delay_samples, mute_when_unlocked, voter_in_file, voter, is_added_voter, seat, ptp, timing_priority,
                refuse_clock, uid, was, earlier_names, box, removed, first_display, displays, addresses, undescribed,
                replacement, birth, has_written_id, box_names, placed, keeper_in_file, keeper, may_lead, runs_on, labels,
-               own_latency, skew_window, restored, restored_was);
+               own_latency, skew_window, restored, restored_was, guest_clock);
 CORVANE_FIELDS(show::LinkEnd, node, port);
 CORVANE_FIELDS(show::Link, name, network, upper, lower, length_m, bits_per_second, buffer_bytes, asymmetry, calibration,
                tunnelled, removed);

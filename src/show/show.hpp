@@ -36,6 +36,13 @@ enum class Voters : std::uint8_t {
 /// What the last restore did with a receiver whose routes in the file it changed. The next file clears this.
 enum class Restored : std::uint8_t { no, kept, added };
 
+/// Whether a clock at a wall socket may lead a stock election, if the socket does not refuse it outright.
+enum class GuestClock : std::uint8_t {
+  inherited,   ///< it may. The show was stored when that was the default, and no file has said otherwise since
+  by_default,  ///< see refuses_clock_with_keys()
+  welcome,
+};
+
 struct Oscillator {
   std::optional<double> error_ppm;  ///< drawn from the run's seed, within ±20, when the show does not say
   double wander_ppb = 1;            ///< a random walk of the rate, for each √s
@@ -79,9 +86,8 @@ struct Node {
   timing::SwitchKind ptp = timing::SwitchKind::boundary;
   bool timing_priority = true;  ///< of a switch. Without it, PTP waits in the lowest class
   bool undescribed = false;     ///< of a switch: it stands for a whole network of which the file says nothing
-  /// Of a wall socket: its switch serves time there and takes none, so a guest cannot become the leader. That gain was
-  /// not measured. It is always on in the show's own election. Off in a stock election, whose grandmaster may have to
-  /// come in through a socket. Turn it on there for every other socket. See journal/stock-peers.md.
+  /// Of a wall socket: its switch serves time there and takes none, so a guest cannot become the leader. It is always
+  /// so in the show's own election. For a stock election, see `guest_clock` too.
   bool refuse_clock = false;
   Uid uid = 0;
   std::string was;                         ///< the name before its last rename, if any
@@ -104,6 +110,7 @@ struct Node {
   Restored restored = Restored::no;
   /// If a restore has renamed it: the `was` that it had in the backup, which is the one that a file may still have.
   std::optional<std::string> restored_was{};
+  GuestClock guest_clock = GuestClock::inherited;
 
   bool is_grandmaster() const { return role == Role::grandmaster || may_lead; }
   bool is_display(int output) const { return output >= first_display && output < first_display + displays; }

@@ -72,6 +72,27 @@ TEST_F(TokenAccess, AFileWithAMistakeStillRevokesAndGrantsNothing) {
   EXPECT_EQ(status(kLong + std::string("x")), 401);
 }
 
+TEST(TokenFile, WithAMistakeLeavesEachHolderTheLesserOfItsOldAndNewRights) {
+  const auto after = [](const std::string& before, const std::string& edited) {
+    const auto with_token = [](const std::string& text) { return fmt::format(fmt::runtime(text), kLong); };
+    Access access;
+    EXPECT_TRUE(access.replace_tokens(with_token(before), "tokens"));
+    EXPECT_FALSE(access.replace_tokens(with_token(edited), "tokens"));
+    const Caller caller = access.identify(http::Fields{{"authorization", std::string("Bearer ") + kLong}});
+    return std::pair(caller.role, caller.zones);
+  };
+  const std::pair<Role, std::vector<std::string>> viewer{Role::viewer, {}};
+  const std::pair<Role, std::vector<std::string>> on_stage{Role::guest, {"stage"}};
+  EXPECT_EQ(after("operator ben {}", "oops\nviewer ben {}"), viewer);
+  EXPECT_EQ(after("operator ben {}", "operator ben {} zone=stage\noops"), on_stage);
+  EXPECT_EQ(after("operator ben {} zone=stage,pa", "operator ben {} zone=foh,stage\noops"), on_stage);
+  EXPECT_EQ(after("operator ben {} zone=stage", "operator ben {} zone=pa\noops"), viewer);
+  EXPECT_EQ(after("operator ben {} zone=stage", "operator ben {}\noops"), on_stage);
+  EXPECT_EQ(after("viewer ben {}", "operator ben {}\noops"), viewer);
+  EXPECT_EQ(after("operator ben {}", "veiwer ben {}"), viewer);
+  EXPECT_EQ(after("operator ben {}", "operator ben {} zones=stage"), viewer);
+}
+
 TEST_F(TokenAccess, RevokingTheLastTokenLetsNobodyIn) {
   give_tokens();
   EXPECT_FALSE(router.replace_tokens("", "tokens"));

@@ -45,7 +45,7 @@ def test_tokens_are_not_taken_in_the_clear_beyond_loopback(tmp_path, safe_defaul
 
 @pytest.mark.rig
 @pytest.mark.parametrize("is_service", [False, True], ids=["by-hand", "service"])
-def test_a_token_is_revoked_and_another_given_without_a_restart(tmp_path, monkeypatch, is_service):
+def test_a_token_is_revoked_without_a_restart_and_no_copy_of_its_line_brings_it_back(tmp_path, monkeypatch, is_service):
     tokens, edited = as_file(TOKENS, tmp_path / "tokens"), tmp_path / ("edited" if is_service else "tokens")
     if is_service:
         (tmp_path / "run").mkdir()
@@ -54,14 +54,27 @@ def test_a_token_is_revoked_and_another_given_without_a_restart(tmp_path, monkey
     with patchable(tmp_path, "--tokens", tokens, token=OPERATOR) as (_, anna):
         events = anna.events()
         next(events)
-        edited.write_text(f"operator ben {OPERATOR}-2\n")
-        if is_service:
-            reload = re.search(r"ExecReload=\+(.*)", (REPOSITORY / "deploy/corvane-controller.service").read_text())[1]
-            reload = reload.replace("/etc/corvane/tokens", str(edited)).replace("%t/corvane-controller", str(tmp_path / "run"))
-            subprocess.run(reload, shell=True, check=True)
+
+        def edit(text):
+            edited.write_text(text) if text else edited.unlink()
+            if is_service:
+                reload = re.search(r"ExecReload=\+(.*)", (REPOSITORY / "deploy/corvane-controller.service").read_text())[1]
+                reload = reload.replace("/etc/corvane/tokens", str(edited)).replace("%t/corvane-controller", str(tmp_path / "run"))
+                subprocess.run(reload, shell=True, check=True)
+
+        edit(f"operator ben {OPERATOR}-2\n")
         CONTENT.wait_for(lambda: anna.send("GET", "/log").status == 401, 1)
         CONTENT.wait_for(lambda: next(events, None) is None, 2)
-        Api(anna.address.geturl(), f"{OPERATOR}-2").acknowledged(add("keys", "wedge-2"))
+        ben = Api(anna.address.geturl(), f"{OPERATOR}-2")
+        ben.acknowledged(add("keys", "wedge-2"))
+
+        edit(None)
+        CONTENT.wait_for(lambda: ben.send("GET", "/log").status == 401, 1)
+        edit(f"{TOKENS}operator ben {OPERATOR}-2\n")
+        CONTENT.wait_for(lambda: ben.send("GET", "/log").status == 200, 1)
+        assert anna.send("GET", "/log").status == 401
+    with patchable(tmp_path, "--tokens", tokens, token=f"{OPERATOR}-2") as (_, ben):
+        assert Api(ben.address.geturl(), OPERATOR).send("GET", "/log").status == 401
 
 
 @pytest.mark.rig

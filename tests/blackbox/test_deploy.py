@@ -89,6 +89,13 @@ def test_deploying_again_keeps_the_keys_and_leaves_each_node_with_its_disk(tmp_p
     assert {file: file.read_text() for file in secrets} == secrets
 
 
+def test_a_token_that_is_deleted_from_the_plants_file_is_in_no_machines_folder(tmp_path):
+    deployed(tmp_path, CLUB, 'machine = [{ name = "m{1..3}", cores = 4 }]')
+    edited = f"operator anna {'a' * 32}\n"
+    (tmp_path / "out/tokens").write_text(edited)
+    assert {file.read_text() for file in (tmp_path / "out").glob("*/etc/corvane/tokens")} == {edited}
+
+
 def test_a_renamed_node_keeps_its_machine_its_service_and_its_keys(tmp_path):
     def settings(name, was=""):
         text = SHOW.replace('{ name = "box",', f'{{ name = "{name}", {was}').replace('from = "box"', f'from = "{name}"')

@@ -87,8 +87,24 @@ def test_a_second_sender_never_plays_for_the_first_whichever_end_restarts_until_
     stage.await_sound(TRUCK)
 
     stage.restart_box("empty.disk")
-    stage.await_alarm("has had two senders", "truck --red 10.1.0.98`", "truck --red 10.1.0.99`")
+    stage.await_sound(TRUCK)
     assert OTHER not in stage.levels()
+    assert stage.ask("stream", "bind", "truck", "--red", "10.1.0.98").returncode == 0
+    stage.await_sound(OTHER)
+
+
+@at_real_limits
+def test_a_feed_with_two_senders_from_the_start_is_silent_until_the_crew_names_one(hall):
+    stage = Stage(hall)
+    stage.add()
+    stage.ask("route", "add", "truck", "amp:1", "--wait", 0)
+    stop(stage.plant.box)
+    stage.send(TRUCK)
+    stage.send(OTHER)
+    hall.pace.sleep(1)
+    stage.restart_box()
+    stage.await_alarm("has had two senders", "truck --red 10.1.0.98`", "truck --red 10.1.0.99`")
+    assert not stage.levels().any()
     assert stage.ask("stream", "bind", "truck", "--red", "10.1.0.98").returncode == 0
     stage.await_sound(OTHER)
 
@@ -171,7 +187,6 @@ def test_an_apply_that_changes_a_feeds_buffer_leaves_no_gap(hall):
 
 
 @at_paces("deadlines")
-@pytest.mark.xfail(strict=True, raises=StillOpen, reason="only `stream add` and `stream bind` write a sender into the show")
 def test_a_box_that_has_lost_its_disk_does_not_play_a_stranger_for_a_sender_that_the_plant_knew(hall):
     stage = Stage(hall)
     stage.add()
@@ -182,9 +197,12 @@ def test_a_box_that_has_lost_its_disk_does_not_play_a_stranger_for_a_sender_that
     stop(truck)
     stage.send(OTHER)
     stage.restart_box("empty.disk")
+    assert 'red_sender = "10.1.0.99"' in stage.ask("route", "export", "--unconfirmed").stdout
     hall.pace.sleep(6)
-    if OTHER in stage.levels():
-        raise StillOpen
+    stage.await_alarm("comes only from another sender")
+    stage.send(TRUCK)
+    stage.await_sound(TRUCK)
+    assert OTHER not in stage.levels()
 
 
 @at_paces("deadlines")

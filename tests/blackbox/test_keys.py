@@ -88,6 +88,13 @@ def test_a_box_refuses_the_shows_key_and_says_how_to_make_its_own(tmp_path, safe
 
 
 @pytest.mark.rig
+@pytest.mark.parametrize("node", [("device", "array"), ("run", "array"), ("grandmaster", "gm")], ids="-".join)
+def test_a_box_refuses_its_neighbours_key_and_says_whose_it_is(tmp_path, node):
+    assert corvane("key", "box", key_file(tmp_path), "next-door", "--out", tmp_path).returncode == 0
+    said = start_with_no_interfaces(tmp_path, *node, "--key", tmp_path / "next-door.key")
+    assert f"has the keys of next-door, not of {node[1]}" in said
+
+
 def test_a_change_of_keys_through_a_link_reaches_the_real_file(tmp_path):
     real, link = tmp_path / "real.key", tmp_path / "link.key"
     assert corvane("key", "new", real).returncode == 0

@@ -34,7 +34,8 @@ grandmaster = [{{ name = "gm", id = 3, switch = "core-*" }}]
 device = [{{ name = "amp", kind = "amplifier", switch = "core-*", outputs = 2 }}]
 """
 WALLS = """wall = [
-  { name = ["ptp4l", "ptpd", "welcome"], switch = "core-*" },
+  { name = ["ptp4l", "ptpd"], switch = "core-*" },
+  { name = "welcome", switch = "core-*", refuse_clock = false },
   { name = "refused", switch = "core-*", refuse_clock = true },
 ]"""
 GM, AMP = 3, 4  # the last bytes of their addresses

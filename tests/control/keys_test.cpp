@@ -20,11 +20,12 @@ class Keys : public AtTheDesk {
     KeyStore key_store;
   };
 
-  /// What an eavesdropper learns from the last such message of rack 0, or its last Grant.
+  /// What an eavesdropper learns from the last such message that rack 0 sent, or was sent.
   template <class Kind = Status>
   std::optional<Kind> overheard() {
-    const auto [from, to] = std::is_same_v<Kind, proto::Grant> ? std::pair(model.controller().id, NodeId{0})
-                                                               : std::pair(NodeId{0}, model.controller().id);
+    constexpr bool kIsLeaders = std::is_same_v<Kind, proto::Ops> || std::is_same_v<Kind, proto::Release>;
+    const auto [from, to] =
+        kIsLeaders ? std::pair(model.controller().id, NodeId{0}) : std::pair(NodeId{0}, model.controller().id);
     Forger ear(model, model.node(to).key_store.ring());
     ControlTransport courier(uid_of(to), ear);
     std::optional<Kind> last;
@@ -61,21 +62,30 @@ TEST_F(Keys, TheShowsKeyCommandsADeviceAndAnotherDevicesKeyDoesNot) {
   EXPECT_TRUE(can_command(show_keys()));
 }
 
-// tests/bugs/any-box-releases-a-scene
-TEST_F(Keys, DISABLED_AnotherDevicesKeyReleasesNoScene) {
+TEST_F(Keys, AnotherDevicesKeyReleasesNoScene) {
+  desk().submit(request(Patch{.edits = {add(0, 0, 0), add(1, 0, 0)}, .together = true}));
+  model.run_for(1s);
+  const proto::Release earlier = overheard<proto::Release>().value();
   proto::Release release;
-  release.set_leader(overheard<proto::Grant>().value().leader());
+  release.set_leader(earlier.leader());
   model.node(1).cut = {true, true};
   desk().submit(request(Patch{.edits = {add(0, 0, 1), add(1, 0, 1)}, .together = true}));
-  for (int ms = 0; ms < 100 && release.batch() == 0; ++ms) {
+  for (int ms = 0; ms < 100 && release.batch() <= earlier.batch(); ++ms) {
     model.run_for(1ms);
     release.set_batch(overheard<proto::TableReport>().value().held());
   }
   model.controller().power_off();
   model.run_for(1s);
-  CORVANE_ASSERT(release.batch() > 0 && playing(0) == playing(1));
+  CORVANE_ASSERT(release.batch() > earlier.batch() && playing(0) == playing(1));
   Forger forger(model, show_keys().for_box(rack(2)));
-  ControlTransport(uid_of(model.controller().id), forger).send(ControlTransport::kEveryone, release);
+  for (const std::uint64_t batch : {release.batch(), ~std::uint64_t{}}) {
+    for (const std::uint64_t secret : {std::uint64_t{}, earlier.secret(), overheard<proto::Ops>().value().lock()}) {
+      release.set_batch(batch);
+      release.set_secret(secret);
+      ControlTransport(uid_of(model.controller().id), forger).send(ControlTransport::kEveryone, release);
+      model.run_for(5ms);
+    }
+  }
   model.run_for(1s);
   EXPECT_EQ(playing(0), playing(1));
 }

@@ -221,6 +221,22 @@ TEST_F(OldKeys, ARetiredKeyStaysSoThoughTheStoreIsLostWhileANodeIsOff) {
   EXPECT_EQ(restarted.keys().oldest_accepted, 2);
 }
 
+TEST_F(OldKeys, TheOnlySwitchOfOursIsWaitedForThoughItWasOffWhenTheControllerStartedAgain) {
+  controller.on_opened({});
+  send_reports(member, kMember);
+  Host own_switch{show_keys().for_box("core-red")};
+  say(own_switch, kSwitch, StatusReport{.life = 1, .sequence = 1, .keys = {1, 1, 1}});
+
+  Controller restarted(settings(), 2, host, [this] { return now; });
+  leading = &restarted;
+  restarted.on_opened(Contents(host.disk));
+  change_keys();
+  send_reports(member, kMember, 20);
+  EXPECT_EQ(newest(member), 2);
+  EXPECT_EQ(restarted.keys().oldest_accepted, 1);
+  EXPECT_THAT(restarted.keys().waiting_for, testing::ElementsAre(NodeId{2})) << "the switch";
+}
+
 TEST_F(OldKeys, AKeyThatTheFileRetiresIsNotBelievedOnAnEmptyStore) {
   change_keys(true);
   controller.on_opened({});

@@ -113,6 +113,15 @@ TEST_F(DeployedKeys, TheCopyIsNotWrittenByTheThreadThatTakesMutes) {
   EXPECT_EQ(read_key_file(folder.path() / "used.key")->generations, (Generations{first, second}));
 }
 
+TEST_F(DeployedKeys, ARetirementIsKeptWhereverItCanBeWritten) {
+  copy_in({first, second});
+  const std::vector notes{folder.path() / "absent/note", folder.path() / "note"};
+  const control::Keyring ring = read_key_file(file).value();
+  const control::Retirement retirement{2, ~std::uint64_t{1}};
+  watch_key_file(file, ring, {}, notes)->keep(retirement);
+  EXPECT_EQ(watch_key_file(file, ring, {}, notes)->retirements(), std::vector{retirement});
+}
+
 TEST_F(DeployedKeys, AWhollyNewFileReplacesThem) {
   const Generations fresh{control::KeyGeneration::of_show(1, random_key())};
   for (const auto& [before, after] : {std::pair(7, 9), std::pair(0, 0)}) {

@@ -27,7 +27,7 @@ class Venue : public RunningPlant {
       notices.push_back({.node = stream.sender});
       notices.back().report.feeds.push_back({.stream = stream.media.uid, .senders = {bound, {}}});
     }
-    return senders_of(running, notices);
+    return senders_of(running, {notices});
   }
 
   /// From what the racks' outputs play, and not from the leader's lists.

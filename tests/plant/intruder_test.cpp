@@ -72,15 +72,30 @@ INSTANTIATE_TEST_SUITE_P(By, Intrusion,
                                                Attack::broadcast}}),
                          testing::PrintToStringParamName());
 
-// tests/bugs/guest-leads-a-stock-election
-TEST(AnIntruder, DISABLED_WithNoKeyIsNotFollowedInAStockElection) {
-  const auto is_followed = [](const std::string& election) {
-    const Rehearsal run(load_show(election + kHall), kEdits, with_intruder("wall", {Attack::stock_time}, true));
-    return std::ranges::count(run.facts<timing::ClockStatus>("amp-2"), Intruder::kIdentity,
-                              &timing::ClockStatus::grandmaster) > 0;
+show::Show stock_hall(const std::string& keys = "") { return load_show("election = 'stock'" + (kHall + keys)); }
+
+bool is_guest_followed(const show::Show& show, const worlds::RunOptions& options) {
+  const Rehearsal run(show, kEdits, options);
+  return std::ranges::count(run.facts<timing::ClockStatus>("amp-2"), Intruder::kIdentity,
+                            &timing::ClockStatus::grandmaster) > 0;
+}
+
+TEST(AnIntruder, WithNoKeyLeadsAPlantWithKeysOnlyFromASocketThatWelcomesItsClock) {
+  const auto guest = [](bool has_keys) { return with_intruder("wall", {Attack::stock_time}, has_keys); };
+  EXPECT_FALSE(is_guest_followed(load_show(kHall), guest(true)));
+  EXPECT_FALSE(is_guest_followed(stock_hall(), guest(true)));
+  EXPECT_TRUE(is_guest_followed(stock_hall("\ndefaults.wall.refuse_clock = false"), guest(true)));
+  EXPECT_TRUE(is_guest_followed(stock_hall(), guest(false)));
+}
+
+TEST(AGuestsClock, GoesOnLeadingAShowThatWasStoredWithItThoughTheSwitchesReadTheFileAfresh) {
+  worlds::RunOptions options = with_intruder("wall", {Attack::stock_time}, true);
+  show::Show stored = stock_hall();
+  for (show::Node& node : stored.nodes) node.guest_clock = show::GuestClock::inherited;
+  options.assemble = [&stored, assemble = options.assemble](const show::Show& file, NodeId node, auto&&... rest) {
+    return assemble(file.nodes[node].role == show::Role::controller ? stored : file, node, rest...);
   };
-  CORVANE_ASSERT(!is_followed(""));
-  EXPECT_FALSE(is_followed("election = 'stock'"));
+  EXPECT_TRUE(is_guest_followed(stock_hall(), options));
 }
 
 // tests/bugs/guests-joins-fill-a-trunk

@@ -1,5 +1,7 @@
 #include "control/leader/dispatcher.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "control/leader/receiver_list.hpp"
@@ -154,6 +156,8 @@ std::size_t Dispatcher::send_mail(Mirror& mirror, LocalTime now) {
     if (next->awaits_timer) ops->set_has_more(timer_.awaits_only_time());
     if (!next->awaits_timer && gate_.awaits_keepers(*next)) ops->set_has_more(true);
   }
+  const auto is_held = [this](const proto::Op& op) { return op.batch() > timer_.released(); };
+  if (ops && std::ranges::any_of(ops->ops(), is_held)) ops->set_lock(lock_of(secret_of_batch()));
   const std::size_t sent = sender_.send(receiver, message);
   // A long message is paced, and has only begun to leave.
   const LocalTime arrives = sent > 0 ? now : sender_.transport().taken_in_by(receiver, now);
@@ -161,12 +165,20 @@ std::size_t Dispatcher::send_mail(Mirror& mirror, LocalTime now) {
   return sent;
 }
 
+/// It is kept, since the keys may change before the release.
+std::uint64_t Dispatcher::secret_of_batch() {
+  if (!secret_) secret_ = sender_.secret_for(fmt::format("release {} {}", life_, timer_.released()));
+  return *secret_;
+}
+
 void Dispatcher::release_scenes(LocalTime now) {
+  proto::Release release;
+  release.set_secret(secret_of_batch());
+  secret_.reset();
   for (const Uid receiver : timer_.release()) {
     mirrors_.at(receiver).repeat_soon(now);
     attend(receiver, now);
   }
-  proto::Release release;
   release.set_leader(life_);
   release.set_batch(timer_.released());
   sender_.send(ControlTransport::kEveryone, release);

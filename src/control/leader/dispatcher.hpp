@@ -54,6 +54,7 @@ class Dispatcher {
   LocalTime send(LocalTime now);
   std::size_t send_poll(Mirror& mirror, LocalTime now);
   std::size_t send_mail(Mirror& mirror, LocalTime now);
+  std::uint64_t secret_of_batch();
   void release_scenes(LocalTime now);
 
   const Plant& plant_;
@@ -65,6 +66,7 @@ class Dispatcher {
   KeyServer& sender_;
   std::vector<Event>& events_;
   Life life_;
+  std::optional<std::uint64_t> secret_;  ///< that will release the open batch
   bool may_lead_ = false;
   bool is_crowded_ = false;
   Duration lag_{};

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/progress.hpp"
+#include "control/show/feed_senders.hpp"
 #include "control/table/edit.hpp"
 
 namespace corvane::control {
@@ -288,6 +289,8 @@ Result<Applies::Proposal> Applies::propose(const ApplyShow& apply, std::uint64_t
   if (kept) keep_routes_of(context_.show, *next, plan.receipt);
   proto::ShowVersion version = child_of(running, revision.number, next->document, random);
   set_keepers(version, *next);
+  // A file that names no sender leaves a feed the one that it had.
+  *version.mutable_feed_senders() = list_of(known_senders(running, context_.show));
   known.time ? version.set_accepted(media::sample_at(*known.time).n) : version.clear_accepted();
   for (const OtherVersion* fork : forks) {
     proto::ShowVersion parent = fork->value ? fork->value->version() : proto::ShowVersion{};
@@ -319,7 +322,7 @@ tl::expected<Applies::Proposal, Reply> Applies::judge(const Request& request, Lo
   }
   if (request.at) return must_refuse(Refusal::invalid, "only a patch or a recall can be given a time");
   if (!apply.mistake.empty()) return must_refuse(Refusal::invalid, apply.mistake);
-  if (apply.base && apply.base != id_of(context_.shared.running()).version)
+  if (apply.base && !has_document_of(context_.shared.running().version(), apply.base))
     return must_refuse(Refusal::invalid, "the show has changed since the file was compared with it; compare it again");
   const std::vector<Stranger> free = context_.boxes.strangers(now);
   if (!apply.needs_box.empty() && std::ranges::count(free, apply.needs_box, &Stranger::name) == 0) {

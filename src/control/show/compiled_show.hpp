@@ -25,9 +25,17 @@ struct Member {
   bool removed = false;
   std::vector<std::string> former_names{};  ///< its own, and those of the boxes that have filled it
   bool is_keeper = false;
-  bool may_never_speak = false;  ///< a switch that is no boundary clock, or a network of somebody else's
+  bool may_never_speak = false;        ///< a switch that is no boundary clock, or a network of somebody else's
+  bool differs_from_its_file = false;  ///< a switch whose stored settings have a default that has since changed
 
   bool has_settings() const { return role == Role::device || role == Role::grandmaster; }
+};
+
+/// A feed from another clock.
+struct ResampledFeed {
+  std::string key;
+  Uid device = 0;
+  PerLeg<wire::Ipv4> named;  ///< its sender, where the show or the SDP gives that
 };
 
 struct CompiledShow {
@@ -40,6 +48,7 @@ struct CompiledShow {
   media::LatencyChange latency_change{};
   wire::Marks marks{};
   std::function<SwitchSettings(NodeId)> switch_settings_of{};  ///< but for the version
+  std::vector<ResampledFeed> feeds{};
   /// It was stored in another kind of run than this controller's, such as a rehearsal. See ShowCompiler::settle.
   bool is_from_elsewhere = false;
   bool reuses_a_name = false;  ///< the apply that made it gave a name to another thing than had it before

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/codec.hpp"
+#include "control/show/feed_senders.hpp"
 
 namespace corvane::control {
 namespace {
@@ -137,6 +138,7 @@ bool Distributor::add_version(const Box& box, proto::ShowDirective& directive) c
     NodeSettings settings = show_.settings_of(box.member->node);
     settings.show = published();
     if (handover_.holds_back(box, settings)) return lacks_copy || !report.answered();
+    name_senders(register_.running().version(), show_, settings);
     directive.set_settings(field_of(encode(settings)));
     return true;
   }

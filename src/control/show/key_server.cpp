@@ -15,9 +15,7 @@ constexpr Duration kSilence = 3 * kStatusReportInterval + 100ms;
 /// A node keeps its old keys for this long beside the new, so that its neighbours have time to get the new ones too.
 constexpr Duration kOverlap = 6 * kStatusReportInterval;
 
-std::uint64_t mark_of(const KeyGeneration& generation) {
-  return load_be<std::uint64_t>(derive_key(generation.secret, "retirement").data());
-}
+std::uint64_t mark_of(const KeyGeneration& generation) { return control::mark_of(generation.secret, "retirement"); }
 
 }  // namespace
 
@@ -31,6 +29,7 @@ KeyServer::KeyServer(KeyStore& keys, ControlTransport& courier, LocalTime now,
     machine_switches_[uid_of_machine_switch(name)] = name;
     peers_[uid_of_machine_switch(name)] = {.member = {{holder_of(name)}}, .signer = {holder_of(name)}};
   }
+  recall_retirements();
 }
 
 void KeyServer::set_members(const CompiledShow& show, Uid own, bool has_foreign_switches) {
@@ -39,10 +38,11 @@ void KeyServer::set_members(const CompiledShow& show, Uid own, bool has_foreign_
   for (const Member& member : show.members) {
     const bool controls = member.role == Member::Role::controller;
     if (member.uid == own || (controls ? member.removed : member.boxes.empty())) continue;
-    Speaker speaker{
-        .is_optional = member.may_never_speak || (has_foreign_switches && member.role == Member::Role::network_switch),
-        .is_removed = member.removed && !show.switch_behind(member),
-        .is_device = member.role == Member::Role::device};
+    Speaker speaker{.is_optional = member.may_never_speak,
+                    .may_be_foreign =
+                        has_foreign_switches && member.role == Member::Role::network_switch && !member.may_never_speak,
+                    .is_removed = member.removed && !show.switch_behind(member),
+                    .is_device = member.role == Member::Role::device};
     std::ranges::transform(member.boxes, std::back_inserter(speaker.holders), holder_of);
     if (controls) speaker.holders = {kControllers};
     Peer& peer = peers_[member.uid] = before[member.uid];
@@ -73,6 +73,7 @@ KeyServer::Standing KeyServer::hear(Leg leg, const ControlTransport::Delivery& d
   peer.signer = delivery.signer;
   peer.leg = leg;
   peer.heard = now;
+  if (peer.member.may_be_foreign) own_switches_.insert(delivery.from);
   if (!peer.member.is_controller()) heard_in_use_ = std::max(heard_in_use_, peer.signer.generation);
   const StatusReport* report = delivery.message ? std::get_if<StatusReport>(&*delivery.message) : nullptr;
   const Status* status = delivery.message ? std::get_if<Status>(&*delivery.message) : nullptr;
@@ -106,7 +107,7 @@ bool KeyServer::should_be_given_oldest(const Peer& peer) const {
   if (peer.reported.oldest <= std::max(oldest_accepted_, keys_.ring().oldest().number)) return false;
   int margin = 0;
   for (const auto& [node, each] : peers_) {
-    if (each.member.is_controller() || !is_waited_for(each)) continue;
+    if (each.member.is_controller() || !is_known_to_have_keys(node, each)) continue;
     margin += each.reported.oldest == oldest_accepted_ ? 1 : -1;
   }
   return margin > 0;
@@ -157,9 +158,46 @@ void KeyServer::run(LocalTime now) {
   if (now < review_at_) return;
   review_at_ = now + kReviewInterval;
   trouble_ = keys_.reload(std::exchange(heard_in_use_, 0));
-  if (keys_.ring().find(in_use_)) return;
-  in_use_ = keys_.ring().oldest().number;
-  oldest_accepted_ = 0;
+  if (!keys_.ring().find(in_use_)) {
+    in_use_ = keys_.ring().oldest().number;
+    oldest_accepted_ = 0;
+  }
+  recall_retirements();
+}
+
+void KeyServer::recall_retirements() {
+  for (const auto [before, mark] : keys_.retirements()) {
+    if (const KeyGeneration* key = keys_.ring().find(before); key && mark_of(*key) == mark) retire_before(before);
+  }
+}
+
+bool KeyServer::is_known_to_have_keys(Uid node, const Peer& peer) const {
+  const Speaker& member = peer.member;
+  return !member.is_removed &&
+         (member.may_be_foreign ? own_switches_.contains(node) : peer.heard || !member.is_optional);
+}
+
+/// Nothing tells a switch of ours that has always been off from another maker's. So where any is ours, all may be.
+std::vector<Uid> KeyServer::switches_in_doubt() const {
+  std::vector<Uid> unheard;
+  bool has_own = false;
+  for (const auto& [node, peer] : peers_) {
+    if (!peer.member.may_be_foreign || peer.member.is_removed) continue;
+    own_switches_.contains(node) ? void(has_own = true) : unheard.push_back(node);
+  }
+  return has_own ? unheard : std::vector<Uid>();
+}
+
+bool KeyServer::have_all_saved(Generation generation, LocalTime now) const {
+  // If the others have reported it for so long, a switch that is ours and is running has been heard too.
+  const bool awaits_switches = std::ranges::any_of(peers_, [&](const auto& each) {
+    return each.second.member.may_be_foreign && !own_switches_.contains(each.first);
+  });
+  return switches_in_doubt().empty() && std::ranges::all_of(peers_, [&](const auto& each) {
+           const Peer& peer = each.second;
+           if (peer.member.is_controller() || !is_known_to_have_keys(each.first, peer)) return true;
+           return peer.reported.saved >= generation && (!awaits_switches || now - peer.newest_since >= kSilence);
+         });
 }
 
 std::optional<KeyServer::Generations> KeyServer::wanted(LocalTime now) const {
@@ -167,13 +205,9 @@ std::optional<KeyServer::Generations> KeyServer::wanted(LocalTime now) const {
   // A standby that signs with a retired key is not believed, so it must not hold up the way out of that generation.
   const Generation common = std::max(common_to_controllers(now), oldest_accepted_);
   const Generation next = common > in_use_ && ring.find(common) ? common : in_use_;
-  const bool all_have_it = std::ranges::all_of(peers_, [&](const auto& each) {
-    const Peer& peer = each.second;
-    return peer.member.is_controller() || !is_waited_for(peer) || peer.reported.saved >= next;
-  });
   const auto first_kept = std::ranges::find(ring.generations, false, &KeyGeneration::retired);
   const Generation in_file = first_kept == ring.generations.end() ? next : std::min(first_kept->number, next);
-  const Generation oldest = all_have_it ? next : in_file;
+  const Generation oldest = have_all_saved(next, now) ? next : in_file;
   if (!ring.find(next)) return std::nullopt;
   if (next == in_use_ && oldest <= std::max(oldest_accepted_, ring.oldest().number)) return std::nullopt;
   return Generations{next, std::max(oldest, oldest_accepted_), mark_of(*ring.find(next))};
@@ -190,7 +224,9 @@ Generation KeyServer::oldest_accepted() const {
 void KeyServer::retire_before(Generation oldest) {
   if (oldest <= oldest_accepted_ || !keys_.ring().find(oldest)) return;
   oldest_accepted_ = oldest;
-  has_retired_ |= oldest > keys_.ring().oldest().number;
+  if (oldest == keys_.ring().oldest().number) return;
+  has_retired_ = true;
+  keys_.keep({oldest, mark_of(*keys_.ring().find(oldest))});
 }
 
 KeyProgress KeyServer::progress() const {
@@ -206,10 +242,12 @@ KeyProgress KeyServer::progress() const {
   for (const auto& [node, peer] : peers_) {
     const bool lacks = peer.reported.saved < progress.newest;
     const bool keeps_retired = !peer.member.is_controller() && peer.reported.oldest < oldest_accepted_;
-    if (!is_waited_for(peer) || !(lacks || keeps_retired)) continue;
+    if (!is_known_to_have_keys(node, peer) || !(lacks || keeps_retired)) continue;
     is_machine_switch(node) ? progress.waiting_for_switches.push_back(machine_switches_.at(node))
                             : progress.waiting_for.push_back(node);
   }
+  if (progress.oldest_accepted < progress.newest)
+    std::ranges::copy(switches_in_doubt(), std::back_inserter(progress.waiting_for));
   return progress;
 }
 

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -34,6 +35,10 @@ class KeyServer {
   /// `own` is this controller. Other makers' switches have no keys.
   void set_members(const CompiledShow& show, Uid own, bool has_foreign_switches);
 
+  /// The show's switches that have ever reported, where they might have been other makers'. The store keeps them.
+  const std::set<Uid>& own_switches() const { return own_switches_; }
+  void note_own_switch(Uid uid) { own_switches_.insert(uid); }
+
   /// Hands out the generations of the version that set_members() was given, until stop_serving().
   void serve(Generations committed);
   void stop_serving() { serving_ = false; }
@@ -61,6 +66,9 @@ class KeyServer {
   std::uint32_t plant_id() const { return keys_.ring().plant_id; }
   KeyProgress progress() const;
 
+  /// A number that no box's key can give.
+  std::uint64_t secret_for(std::string_view purpose) const { return mark_of(keys_.ring().newest().secret, purpose); }
+
   /// Whether a generation has been retired since the last call.
   bool take_retirement() { return std::exchange(has_retired_, false); }
 
@@ -70,6 +78,7 @@ class KeyServer {
   struct Speaker {
     std::vector<Holder> holders;  ///< the boxes that may speak for it, the likeliest first
     bool is_optional = false;     ///< it may never speak, so it is waited for only once it has been heard
+    bool may_be_foreign = false;  ///< a boundary switch on real gear
     bool is_removed = false;      ///< it may have been stolen, so it is neither sent new keys nor waited for
     bool is_device = false;       ///< its keys come by way of its RouteClient, which has a life of its own
 
@@ -96,14 +105,16 @@ class KeyServer {
   Generation common_to_controllers(LocalTime now) const;
   bool should_be_given_oldest(const Peer& peer) const;
   void update(Uid node, const Peer& peer, const Offer& offer);
-  static bool is_waited_for(const Peer& peer) {
-    return !peer.member.is_removed && (peer.heard || !peer.member.is_optional);
-  }
+  void recall_retirements();
+  bool is_known_to_have_keys(Uid node, const Peer& peer) const;
+  std::vector<Uid> switches_in_doubt() const;
+  bool have_all_saved(Generation generation, LocalTime now) const;
 
   KeyStore& keys_;
   ControlTransport& transport_;
   std::map<Uid, std::string> machine_switches_;
   std::map<Uid, Peer> peers_;
+  std::set<Uid> own_switches_;
   Generation in_use_;
   Generation oldest_accepted_ = 0;
   Generation heard_in_use_ = 0;  ///< the latest that a box has signed with since the last review

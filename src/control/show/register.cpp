@@ -250,6 +250,12 @@ void Register::dispute(const ShowId& version) {
   ++revision_;
 }
 
+void Register::note_own_switch(Uid uid) {
+  if (std::ranges::count(record_.own_switches(), uid) > 0) return;
+  record_.add_own_switches(uid);
+  ++revision_;
+}
+
 void Register::begin_save() {
   saving_revision_ = revision_;
   if (std::exchange(has_unsaved_commit_, false)) saving_commit_ = record_.running();

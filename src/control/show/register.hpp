@@ -109,6 +109,7 @@ class Register {
 
   const proto::RegisterRecord& record() const { return record_; }
   void dispute(const ShowId& version);
+  void note_own_switch(Uid uid);
   void abandon_first_version() { record_.set_abandoned(id_of(running_).digest); }
   bool is_saved() const { return saved_revision_ == revision_; }
   void begin_save();

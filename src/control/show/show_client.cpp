@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/show/feed_senders.hpp"
 #include "control/show/file_places.hpp"
 #include "control/stored.hpp"
 
@@ -114,6 +115,11 @@ void ShowClient::on_committed() {
   if (done.keeper.has_promise()) *report().mutable_keeper() = done.keeper;
   report().set_disk_works(true);
   news_ = stirred_ = owes_report_ = true;
+}
+
+void ShowClient::note_feed_senders(const FeedSenders& senders) {
+  *report().mutable_feed_senders() = list_of(senders);
+  stirred_ = owes_report_ = true;
 }
 
 void ShowClient::note_files(const std::optional<media::FileReport>& files) {

@@ -82,6 +82,7 @@ class ShowClient {
     report().set_recording_trouble(trouble->failure);
     report().set_take_loss(trouble->loss);
   }
+  void note_feed_senders(const FeedSenders& senders);
   void note_files(const std::optional<media::FileReport>& files);
   /// Where the leader has said that the files belong, since the last call.
   std::optional<media::FilePlace> take_file_place() { return std::exchange(file_place_, std::nullopt); }

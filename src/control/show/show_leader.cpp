@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "control/show/feed_senders.hpp"
 #include "control/show/file_places.hpp"
 #include "control/stored.hpp"
 #include "control/table/edit.hpp"
@@ -39,7 +40,8 @@ StoredShow stored_show(const proto::ShowVersion& version) {
           id.digest,
           version.request(),
           {version.ancestors().begin(), version.ancestors().end()},
-          version.has_accepted() ? std::optional(media::SampleTime{version.accepted()}) : std::nullopt};
+          version.has_accepted() ? std::optional(media::SampleTime{version.accepted()}) : std::nullopt,
+          senders_in(version.feed_senders())};
 }
 
 /// Whether most boxes in reach have another show, by their files or else by their disks. Those that `show` does not
@@ -121,6 +123,7 @@ ShowLeader::ShowLeader(const Context& context, Host& host, const Contents& store
           Random(context.compiler.digest(context.file.document)).fork(context.outlet.keys().ring().plant_id).next()} {
   index();
   applies_.note_changes();
+  for (const Uid uid : register_.record().own_switches()) context_.key_server.note_own_switch(uid);
   // A retired key must not be believed for even a moment.
   if (is_founded()) serve_keys();
   context_.key_server.stop_serving();
@@ -324,7 +327,8 @@ void ShowLeader::weigh(LocalTime now) {
   start_from(*preferred->value, true);
 }
 
-/// Commits what the leader changes by itself: the generations of keys, and the keepers of a converted version.
+/// Commits what the leader changes by itself: the generations of keys, the senders of feeds, and the keepers of a
+/// converted version.
 void ShowLeader::maintain(LocalTime now) {
   if (!register_.may_write() || register_.is_changing_version() || !applies_.is_attached() ||
       !why_no_requests(now).empty())
@@ -334,11 +338,16 @@ void ShowLeader::maintain(LocalTime now) {
   const auto keeps = [](const Member& it) { return it.is_keeper && !it.removed; };
   const ShowId abandoned{.digest = register_.record().abandoned()};
   const bool has_abandoned = abandoned.digest != 0 && !includes(running, abandoned);
-  if (!keys && !has_abandoned && running.keepers_size() == std::ranges::count_if(context_.show.members, keeps)) return;
+  const std::optional<FeedSenders> senders = newly_learnt_senders(running, context_.show, boxes_);
+  if (!keys && !senders && !has_abandoned &&
+      running.keepers_size() == std::ranges::count_if(context_.show.members, keeps))
+    return;
 
   proto::ShowVersion next = child_of(running, running.id().number() + 1, context_.show.document, random_.next());
   set_keepers(next, context_.show);
+  next.set_unedited_for(running.unedited_for() + 1);
   if (has_abandoned) next.add_ancestors(abandoned.digest);
+  if (senders) *next.mutable_feed_senders() = list_of(*senders);
   if (keys) {
     next.set_key_generation(keys->in_use);
     next.set_key_mark(keys->mark);
@@ -466,6 +475,9 @@ void ShowLeader::review(LocalTime now) {
   distributor_.hold_back(must_listen_first(now), now);
 
   register_.update();
+  if (is_founded()) {
+    for (const Uid uid : context_.key_server.own_switches()) register_.note_own_switch(uid);
+  }
   was_vouched_for_ |= others_.all().empty() && is_attached();
   maintain(now);
   review_at_ = std::min(applies_.run(now), now + kReviewInterval);

@@ -31,6 +31,12 @@ struct ShowId {
   bool operator==(const ShowId&) const = default;
 };
 
+/// Tells a feed from a stream that is added again under its name, or is given another source.
+std::string feed_key(const media::Stream& stream);
+
+/// The addresses that feeds come from, by their keys.
+using FeedSenders = std::map<std::string, PerLeg<wire::Ipv4>>;
+
 struct StoredShow {
   Uid uid = 0;
   ShowVersion version = 0;
@@ -39,6 +45,7 @@ struct StoredShow {
   RequestKey request = 0;                       ///< of the last apply that led to it, if any
   std::vector<std::uint64_t> ancestors{};       ///< their digests
   std::optional<media::SampleTime> accepted{};  ///< when that apply was taken
+  FeedSenders feed_senders{};                   ///< as the plant has learnt them
   std::shared_ptr<const show::Show> model{};    ///< what `document` reads as, unless nobody has read it yet
 
   ShowId id() const { return {uid, version, digest}; }
@@ -114,6 +121,7 @@ struct SwitchSettings {
   timing::Settings timing;
   std::vector<Uid> neighbours;  ///< for each of `timing.ports`, which the switch may number otherwise. Zero if unused
   Duration latency{};
+  std::vector<Uid> refused_with_keys{};  ///< the wall sockets at which a plant with keys takes no time
 };
 
 /// From each controller to every node, where addresses are not fixed. It tells where that controller is.

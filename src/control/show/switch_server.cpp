@@ -21,6 +21,7 @@ void SwitchServer::follow(ShowVersion version) {
     if (!present || !show_.switch_settings_of) continue;
     Entry& entry = switches_[member.uid] = std::move(before[member.uid]);
     entry.name = present->name;
+    entry.starts_with = present->differs_from_its_file ? 0 : kFirstShowVersion;
     entry.settings = show_.switch_settings_of(present->node);
     const std::uint64_t digest = digest_of(encode(entry.settings));
     if (std::exchange(entry.digest, digest) != digest) entry.changed_in = version;
@@ -37,10 +38,9 @@ void SwitchServer::hear(Uid node, ShowVersion saved, LocalTime now) {
   if (send_at_ == LocalTime::never() && lacks(found->second, version_, now)) send_at_ = now;
 }
 
-/// A switch starts with the show's first version.
 bool SwitchServer::lacks(const Entry& entry, ShowVersion version, LocalTime now) const {
   const bool is_in_reach = entry.heard && now - *entry.heard < kSilence;
-  return is_in_reach && !entry.settings.neighbours.empty() && version > std::max(entry.saved, kFirstShowVersion);
+  return is_in_reach && !entry.settings.neighbours.empty() && version > std::max(entry.saved, entry.starts_with);
 }
 
 LocalTime SwitchServer::send(LocalTime now) {

@@ -29,8 +29,9 @@ class SwitchServer {
   struct Entry {
     std::string name;
     SwitchSettings settings;
-    std::uint64_t digest = 0;    ///< of the settings, without their version
-    ShowVersion changed_in = 0;  ///< the last version that changed the digest
+    std::uint64_t digest = 0;     ///< of the settings, without their version
+    ShowVersion changed_in = 0;   ///< the last version that changed the digest
+    ShowVersion starts_with = 0;  ///< the version that its file stands for
     ShowVersion saved = 0;
     std::optional<LocalTime> heard;
   };

@@ -42,12 +42,17 @@ bool includes(const proto::ShowVersion& version, const ShowId& other) {
   return other.digest == version.id().digest() || std::ranges::count(version.ancestors(), other.digest) > 0;
 }
 
+bool has_document_of(const proto::ShowVersion& version, ShowVersion number) {
+  return number <= version.id().number() && version.id().number() - number <= version.unedited_for();
+}
+
 proto::ShowVersion child_of(const proto::ShowVersion& parent, ShowVersion number, Bytes document, std::uint64_t salt) {
   proto::ShowVersion child = parent;
   const std::uint64_t seed = Random(parent.id().digest()).fork(salt).next();
   *child.mutable_id() =
       to_proto({parent.id().show(), number, XXH3_64bits_withSeed(document.data(), document.size(), seed)});
   child.set_document(field_of(document));
+  child.clear_unedited_for();
   child.add_ancestors(parent.id().digest());
   *child.mutable_parent_keepers() = parent.keepers();
   trim_ancestors(child);

@@ -30,6 +30,9 @@ inline std::pair<std::uint64_t, std::uint64_t> rank_of(const proto::RegisterStam
 /// Whether `other` is `version` itself or one of its ancestors.
 bool includes(const proto::ShowVersion& version, const ShowId& other);
 
+/// Whether no apply has come between the version of that number and `version`.
+bool has_document_of(const proto::ShowVersion& version, ShowVersion number);
+
 /// The version that follows `parent`, with its keepers and keys. `salt` tells it from any other with that document.
 proto::ShowVersion child_of(const proto::ShowVersion& parent, ShowVersion number, Bytes document, std::uint64_t salt);
 

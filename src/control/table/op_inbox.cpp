@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/keyring.hpp"
 #include "control/table/step.hpp"
 
 namespace corvane::control {
@@ -11,6 +12,10 @@ bool OpInbox::hear(proto::Ops&& ops) {
   if (ops.sequence() < said_.sequence) return true;
   said_.sequence = ops.sequence();
   said_.released = std::max(said_.released, ops.released());
+  if (ops.lock() != 0 && ops.released() == said_.released) {
+    said_.lock = {ops.released() + 1, ops.lock()};
+    unlock();
+  }
   said_.is_new = true;
   said_.has_more = ops.has_more();
   said_.ops.clear();
@@ -23,7 +28,14 @@ bool OpInbox::hear(proto::Ops&& ops) {
 }
 
 void OpInbox::hear(const proto::Release& release) {
-  if (release.leader() == said_.leader) said_.released = std::max(said_.released, release.batch());
+  if (release.leader() != said_.leader) return;
+  said_.offered = lock_of(release.secret());
+  unlock();
+}
+
+// A Release may overtake the operations that it is for.
+void OpInbox::unlock() {
+  if (said_.offered == said_.lock.digest) said_.released = std::max(said_.released, said_.lock.batch);
 }
 
 void OpInbox::date_tones(LocalTime now) {

@@ -44,6 +44,11 @@ class OpInbox {
   void end_turn(LocalTime now);
 
  private:
+  struct Lock {
+    std::uint64_t batch = 0;
+    std::uint64_t digest = 0;
+  };
+
   struct Said {
     Life leader = 0;
     std::optional<std::uint64_t> sequence{};
@@ -53,7 +58,11 @@ class OpInbox {
     std::uint64_t released = 0;
     std::uint64_t heard_on_both = 0;
     bool is_new = false;
+    Lock lock{};
+    std::uint64_t offered = 0;  ///< the digest of the last Release's secret
   };
+
+  void unlock();
 
   Attachment& attachment_;
   Said said_;

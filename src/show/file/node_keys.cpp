@@ -17,6 +17,15 @@ void read_display_keys(Table& table, Node& node) {
   table.read("displays", node.displays, 0, kMostOutputs);
 }
 
+/// The node may have the answer of `[defaults.wall]` already.
+void read_refuse_clock(Table& table, Node& node) {
+  std::optional<bool> refuses;
+  table.read("refuse_clock", refuses);
+  node.refuse_clock = refuses.value_or(node.refuse_clock);
+  const bool is_welcome = refuses ? !*refuses : node.guest_clock == GuestClock::welcome;
+  node.guest_clock = is_welcome ? GuestClock::welcome : GuestClock::by_default;
+}
+
 }  // namespace
 
 void read_address(Table& table, std::string_view key, wire::Ipv4& address) {
@@ -42,7 +51,7 @@ void read_node_keys(Table& table, Node& node) {
     table.read("earlier_names", node.earlier_names);
     table.read("box_names", node.box_names);
   }
-  if (node.role == Role::wall_socket) table.read("refuse_clock", node.refuse_clock);
+  if (node.role == Role::wall_socket) read_refuse_clock(table, node);
   if (node.role == Role::controller) table.read("on", node.runs_on);
   if (node.role == Role::device) table.read("grandmaster", node.may_lead);
   if (node.is_grandmaster()) {
