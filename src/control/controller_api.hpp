@@ -60,6 +60,7 @@ struct ListedOutput {
   std::uint32_t patched_by = 0;  ///< the tag_of() the last request to set its source
   bool is_mute_pending = false;  ///< it is listed as muted, but the receiver's table does not say so yet
   bool has_named_delay = false;  ///< an edit gave it its delay, which therefore does not follow the device's
+  OutputSettings sounding{};     ///< `settings`, but for a rise of level that is pending
 };
 
 struct ListedDevice {

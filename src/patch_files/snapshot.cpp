@@ -158,10 +158,10 @@ Snapshot snapshot_of(const std::vector<control::ListedDevice>& devices, std::vec
 
 std::vector<control::ListedDevice> as_playing(std::vector<control::ListedDevice> devices) {
   for (control::ListedDevice& device : devices) {
-    // Settings that are on their way may be meant only for the new routes.
-    if (device.live && !device.outgoing.empty() &&
-        std::ranges::none_of(device.outputs, &control::ListedOutput::is_pending))
-      device.routes = *device.live;
+    if (!device.live || device.outgoing.empty()) continue;
+    device.routes = *device.live;
+    // A rise of level that is pending may be meant only for the new routes.
+    for (control::ListedOutput& output : device.outputs) output.settings = output.sounding;
   }
   return devices;
 }

@@ -136,3 +136,22 @@ def test_a_file_and_its_preview_go_by_the_route_that_plays_on_under_a_pending_pa
         ask(plant, *load.split(), fresh)
         assert api.routes() == {("tower", 1, "mix")}
         eventually(lambda: playing(plant) == {("tower", 1, "mix")})
+
+
+def test_a_backup_has_the_route_and_the_gain_that_are_heard_while_both_wait_for_a_sender(tmp_path):
+    backup = tmp_path / "backup"
+    with running("up", as_file(TOWER, tmp_path / "show.toml")) as plant:
+        api = apis_of(plant)["control"]
+        eventually(api.is_settled)
+        api.acknowledged(add("mix", "tower"))
+        plant.fault("power-off", "node=guest")
+        sleep(1)
+        waiting = api.patch(add("next", "tower"), wait_ms=0).json["id"]
+        eventually(lambda: b"the old route plays on" in api.send("GET", f"/requests/{waiting}").body)
+        plant.ask("output", "gain", "tower:1", "6", "--id", "louder", "--wait", 0)
+        eventually(lambda: b"the level rises once" in api.send("GET", "/requests/louder").body)
+
+        ask(plant, "backup", backup)
+        ask(plant, "restore", backup)
+        assert api.routes() == {("tower", 1, "mix")}
+        assert {output["gain_db"] for output in api.get("/outputs")["outputs"]} == {0}

@@ -175,11 +175,10 @@ std::vector<ListedOutput> list_settings(const Outputs& outputs, const Outputs& h
   listed.reserve(outputs.size());
   for (const OutputState& output : outputs) {
     const OutputSettings settings = settings_of(output);
-    const bool is_pending = listed.size() < heard.size() && settings_of(heard[listed.size()]) != settings;
-    const bool is_mute_pending =
-        is_pending && settings[Setting::mute] > settings_of(heard[listed.size()])[Setting::mute];
-    listed.push_back({settings, static_cast<std::int32_t>(output.delay()), is_pending, output.patched_by(),
-                      is_mute_pending, has_named_delay(output)});
+    const OutputSettings reported = listed.size() < heard.size() ? settings_of(heard[listed.size()]) : settings;
+    listed.push_back({settings, static_cast<std::int32_t>(output.delay()), reported != settings, output.patched_by(),
+                      settings[Setting::mute] > reported[Setting::mute], has_named_delay(output),
+                      no_louder(settings, reported)});
   }
   return listed;
 }
@@ -204,7 +203,7 @@ void list_outgoing(const Plant& plant, const Mirror& mirror, const RouteLister& 
 void list_held_mutes(const Status& status, std::vector<ListedOutput>& listed) {
   for (const media::OutputId output : status.held_mutes) {
     if (output >= listed.size()) continue;
-    listed[output].settings[Setting::mute] = 1;
+    listed[output].settings[Setting::mute] = listed[output].sounding[Setting::mute] = 1;
     listed[output].is_pending = listed[output].is_mute_pending = true;
   }
 }
