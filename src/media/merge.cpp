@@ -25,6 +25,7 @@ void Merge::clear() {
   std::ranges::fill(slots_, Slot{});
   oldest_ = 0;
   newest_ = newest_on_both_ = asked_end_ = -1;
+  newest_on_ = {};
 }
 
 Merge::Run Merge::run_from(PacketNumber first, PacketNumber end) const {

@@ -41,6 +41,13 @@ class Merge {
   PacketNumber newest() const { return newest_; }
   PacketNumber newest_on_both() const { return newest_on_both_; }
 
+  /// A leg's newest copy, and how long before its deadline it came.
+  struct Newest {
+    PacketNumber packet = -1;
+    Duration margin{};
+  };
+  Newest newest_on(Leg leg) const { return newest_on_[leg]; }
+
   /// An offer of `packet` makes it forget the packets before this.
   PacketNumber room_for(PacketNumber packet) const { return packet - mask_; }
 
@@ -126,6 +133,7 @@ class Merge {
   PacketNumber oldest_ = 0;  ///< that survived grow()
   PacketNumber newest_ = -1;
   PacketNumber newest_on_both_ = -1;
+  PerLeg<Newest> newest_on_{};
   Duration worst_skew_{};
   Duration total_skew_{};
   std::int64_t pairs_ = 0;
@@ -151,6 +159,7 @@ inline Merge::Outcome Merge::offer(PacketNumber packet, Leg leg, Duration margin
   const Outcome outcome{.is_duplicate = (slot.seen & bit(leg)) != 0, .is_to_play = margin > 0ns && !slot.in_time};
   if (!outcome.is_duplicate) measure(slot, leg, margin);
   if (margin > 0ns) slot.in_time |= bit(leg);
+  if (packet > newest_on_[leg].packet) newest_on_[leg] = {packet, margin};
   return outcome;
 }
 

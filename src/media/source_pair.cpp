@@ -108,7 +108,7 @@ void SourcePair::before_first_plays(const Copy& copy) {
       failed_ = std::min(failed_.value_or(*found), *found);
   }
   if (failed_ && copy.stamp >= *failed_ && can_fail_over()) {
-    wait_for_backlog(copy, *failed_);
+    wait_for_backlog(copy);
   } else {
     forget_failure();
   }
@@ -121,9 +121,25 @@ void SourcePair::before_first_plays(const Copy& copy) {
   first_lacks_from_ = lacks ? std::optional(first_lacks_from_.value_or(copy.stamp)) : std::nullopt;
 }
 
+/// Whether a leg that has yet to come to `failed_` may still bring the first source's packets in time.
+bool SourcePair::awaits_slower_leg(ShowTime now) const {
+  const ShowTime deadline = time_of(*failed_) + first.latency;
+  return now < deadline && std::ranges::any_of(kLegs, [&](Leg leg) {
+           const auto [packet, margin] = first.stream.merge().newest_on(leg);
+           const SampleTime reached = Cadence(first.route.stream.format).stamp(packet + 1);
+           const bool is_alive = margin > 0ns && reached + samples_in(kFailOverAfter + first.latency) > *failed_;
+           // Once the first source has played beyond the hole, it costs no further cut to wait until the deadline.
+           return is_alive && reached < *failed_ && (first_until_ > *failed_ || now + kOvertaking < deadline - margin);
+         });
+}
+
+/// What the first source has played beyond its hole stays.
+SampleTime SourcePair::first_stamp_for_backup() const { return std::max(*failed_, whole_millisecond(first_until_)); }
+
 // The newest packets of a sender that has stalled can overtake its backlog. The backup plays on meanwhile.
-void SourcePair::wait_for_backlog(const Copy& copy, SampleTime leads_from) {
-  if (!returned_) backup_leads_from_.set(leads_from);
+void SourcePair::wait_for_backlog(const Copy& copy) {
+  if (!returned_ && awaits_slower_leg(time_of_judging(copy))) return;
+  if (!returned_) backup_leads_from_.set(first_stamp_for_backup());
   returned_ = returned_.value_or(copy.arrived);
   end_wait_for_backlog(time_of_judging(copy));
 }
@@ -174,7 +190,7 @@ void SourcePair::count_stand_in(const Copy& copy) {
   // A backup that comes later than the first source fills a hole which that has gone past.
   if (copy.stamp < first_until_) {
     if (can_fail_over()) failed_ = failure_within({end - samples_in(kFailOverAfter), end});
-    if (failed_) wait_for_backlog(copy, whole_millisecond(first_until_));
+    if (failed_) wait_for_backlog(copy);
     return;
   }
   if (firsts.may_have_dropped(Cadence(first.route.stream.format).first_heard(copy.stamp))) return;
@@ -201,7 +217,7 @@ bool SourcePair::can_fail_over() const {
 void SourcePair::fail_over(ShowTime now) {
   if (!can_fail_over()) return;
   const auto parts = std::span(first.parts).first(first.parts_used);
-  const SampleTime led = returned_ ? backup_leads_from_.get() : *failed_;
+  const SampleTime led = returned_ ? backup_leads_from_.get() : first_stamp_for_backup();
   const SampleTime from = std::max(led, whole_millisecond(sample_at(now) - samples_in(first.latency) + 1));
   for (Playout& part : parts) part.report_stats();
   backup_leads_from_.set(from);

@@ -55,7 +55,9 @@ class SourcePair {
   std::optional<SampleTime> failure_within(SampleSpan stamps) const;
   void count_stand_in(const Copy& copy);
   void weigh_missing_channels(const Copy& copy);
-  void wait_for_backlog(const Copy& copy, SampleTime leads_from);
+  bool awaits_slower_leg(ShowTime now) const;
+  SampleTime first_stamp_for_backup() const;
+  void wait_for_backlog(const Copy& copy);
   void end_wait_for_backlog(ShowTime now);
   void forget_failure();
   bool can_fail_over() const;

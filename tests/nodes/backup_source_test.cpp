@@ -94,6 +94,7 @@ class Amplifier final : media::ReceiverActions {
   LocalTime now = kNoon;
   media::Route route;
   std::array<Network, 2> networks{lacking({}, {}), lacking({}, {})};
+  Network firsts_blue = lacking(-1h, 1h);  ///< the others are red
   std::uint64_t allocations = 0;
   bool has_all_outputs = true;
   std::array<media::SenderInfo, 2> said{};
@@ -117,11 +118,13 @@ class Amplifier final : media::ReceiverActions {
   }
 
   void deliver(platform::MediaTask& task, LocalTime at) const {
-    for (const media::Stream& stream : streams_) {
+    for (const auto& [id, leg] : {std::pair(0, Leg::red), {0, Leg::blue}, {1, Leg::red}}) {
+      const media::Stream& stream = streams_[id];
+      const Network& network = leg == Leg::red ? networks[id] : firsts_blue;
       const media::Cadence cadence(stream.format);
       for (auto packet = cadence.first_from(media::sample_at(ShowTime{at.ns} - latency_));
            cadence.send_time(packet).ns <= at.ns; ++packet) {
-        const auto transit = networks[stream.id](media::time_of(cadence.stamp(packet)) - media::time_of(kStart));
+        const auto transit = network(media::time_of(cadence.stamp(packet)) - media::time_of(kStart));
         if (!transit || (cadence.send_time(packet) + *transit).ns != at.ns) continue;
         std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer{};
         const auto blank = media::Packetiser(stream).begin(packet, buffer, {}, said[stream.id]);
@@ -129,7 +132,7 @@ class Amplifier final : media::ReceiverActions {
           store_be<std::int32_t, 3>(&blank.content[3 * n], level_of(stream.id, cadence.stamp(packet) + n));
         if (stream.id == 1 && media::time_of(cadence.stamp(packet)) - media::time_of(kStart) < backup_is_silent_until)
           std::ranges::fill(blank.content, 0);
-        task.on_datagram(Leg::red, {{stream.flows.red.source}, stream.flows.red.group, 0, blank.packet}, at);
+        task.on_datagram(leg, {{stream.flows[leg].source}, stream.flows[leg].group, 0, blank.packet}, at);
       }
     }
   }
@@ -224,6 +227,34 @@ TEST(ABackupSource, StaysAfterTwentyMillisecondsThoughItComesLaterThanTheFirst) 
     Amplifier amplifier({48, 48}, 200ms);
     amplifier.networks = {lacking(10ms, until), lacking({}, {}, 100ms)};
     EXPECT_EQ(amplifier.play(400ms), heard);
+  }
+}
+
+TEST(ABackupSource, IsNotHeardWhileTheFirstsSlowerLegBringsWhatTheOtherLoses) {
+  for (const auto& [red, blue, backup] :
+       {std::tuple(50ms, 110ms, 0ms), {0ms, 100ms, 50ms}, {0ms, 100ms, 0ms}, {0ms, 30ms, 0ms}, {10ms, 180ms, 100ms}}) {
+    for (const Duration cut : {20ms, 40ms, 150ms, 400ms}) {
+      SCOPED_TRACE(fmt::format("red {}, blue {}, backup {}, cut {}", red / 1ms, blue / 1ms, backup / 1ms, cut / 1ms));
+      Amplifier amplifier({48, 48}, 200ms);
+      amplifier.networks = {lacking(200ms, 200ms + cut, red), lacking({}, {}, backup)};
+      amplifier.firsts_blue = lacking({}, {}, blue);
+      EXPECT_EQ(amplifier.play(800ms), "a800");
+      EXPECT_FALSE(amplifier.route.is_on_backup());
+    }
+  }
+}
+
+// The first source plays again only until it is known that its slower leg has the same hole, or has died.
+TEST(ABackupSource, StaysOnceNeitherLegCanFillAHoleOfTwentyMilliseconds) {
+  using Case = std::tuple<Network, std::string>;
+  for (const auto& [blue, heard] :
+       {Case{lacking(300ms, 340ms, 2ms), "a300 b500"}, Case{lacking(50ms, 1s, 100ms), "a300 b500"},
+        Case{lacking(300ms, 340ms, 100ms), "a300 b40 a101 b359"},
+        Case{lacking(300ms, 1s, 100ms), "a300 b40 a179 b281"}}) {
+    Amplifier amplifier({48, 48}, 200ms);
+    amplifier.networks[0] = lacking(300ms, 340ms);
+    amplifier.firsts_blue = blue;
+    EXPECT_EQ(amplifier.play(800ms), heard);
   }
 }
 
