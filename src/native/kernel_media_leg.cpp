@@ -1,12 +1,22 @@
 #include "native/kernel_media_leg.hpp"
 
+#include <linux/sock_diag.h>
+
 #include <algorithm>
+#include <array>
 
 namespace corvane::native {
 namespace {
 
 /// So that two steps of the system's clock do not pass for one.
 constexpr Duration kComparisonInterval = 25ms;
+
+bool is_socket_fuller_than(const UdpSocket& socket, double part) {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> bytes{};
+  socklen_t size = sizeof bytes;
+  getsockopt(socket.number(), SOL_SOCKET, SO_MEMINFO, bytes.data(), &size);
+  return bytes[SK_MEMINFO_RMEM_ALLOC] > part * bytes[SK_MEMINFO_RCVBUF];
+}
 
 }  // namespace
 
@@ -84,6 +94,12 @@ TrueTime KernelMediaLeg::oldest_unread() {
     oldest = std::min(oldest, arrival_of(*ring, 0));
   }
   return oldest;
+}
+
+bool KernelMediaLeg::is_fuller_than(double part) {
+  const Links& links = links_.get();
+  return std::ranges::any_of(links.rings, [=](const auto& it) { return it->is_fuller_than(part); }) ||
+         std::ranges::any_of(links.receivers, [=](const auto& it) { return is_socket_fuller_than(*it, part); });
 }
 
 /// Zero if the stamp cannot be trusted.

@@ -54,6 +54,7 @@ class KernelMediaLeg final : public MediaLeg {
   Haul collect_as_standby(Taker& taker) override;
   Haul collect_all(Taker& taker) override;
   TrueTime oldest_unread() override;
+  bool is_fuller_than(double part) override;
   void send(const wire::Datagram& datagram, bool is_of_a_burst) override;
   void flush() override;
 

@@ -168,6 +168,7 @@ class MediaLane final : public platform::MediaThread,
   TrueTime stalled_after_;
   MediaLeg::Limit limit_;
   platform::Hold hold_;
+  LocalTime given_up_hold_ = LocalTime::never();  ///< the start of the last one for which there was no room
 
   std::atomic<platform::MediaTask*> given_ = nullptr;
   std::atomic<bool> is_serving_ = false;  ///< so it may be using the last task that it was given

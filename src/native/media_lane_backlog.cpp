@@ -19,6 +19,9 @@ constexpr Duration kHoldPoll = 250us;
 /// For control to wake from a stall that it shared with the lane.
 constexpr Duration kTimeToWake = 10ms;
 
+/// Of a ring, that a hold may fill. The rest is for the lane's own lateness.
+constexpr double kMostHeld = 0.75;
+
 /// How often a lane asks whether it is catching up.
 constexpr Duration kProgressInterval = 20ms;
 
@@ -47,7 +50,7 @@ TrueTime MediaLane::held_at() const {
   const bool has_just_woken = witness_.now() < backlog_.woke + kTimeToWake;
   if (now() < hold_.from || now() - hold_.from >= hold_.patience || (hold_.is_brief && !has_just_woken))
     return TrueTime::never();
-  return crystal_.when(hold_.from);
+  return hold_.from == given_up_hold_ ? TrueTime::never() : crystal_.when(hold_.from);
 }
 
 void MediaLane::hold_standby() {
@@ -116,6 +119,12 @@ void MediaLane::note_progress() {
   backlog_.progress = {witness_.now(), backlog_.heard};
 }
 
-void MediaLane::plan_next_turn() { due_ = is_held_ ? now() + kHoldPoll : now(); }
+// A late change is better than lost sound, and a switch that floods fills a ring sooner than its size allows for.
+void MediaLane::plan_next_turn() {
+  const auto is_crowded = [this](Leg leg) { return legs_[leg]->is_fuller_than(kMostHeld); };
+  if (is_held_ && witness_.now() >= backlog_.woke + kTimeToWake && std::ranges::any_of(kLegs, is_crowded))
+    given_up_hold_ = hold_.from;
+  due_ = is_held_ ? now() + kHoldPoll : now();
+}
 
 }  // namespace corvane::native

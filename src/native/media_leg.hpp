@@ -76,6 +76,9 @@ class MediaLeg {
   /// After a batch: when the oldest packet arrived that is still waiting, or never(). Zero if the leg cannot tell.
   virtual TrueTime oldest_unread() = 0;
 
+  /// Whether unread packets take more than that part of any of its rings or sockets.
+  virtual bool is_fuller_than(double part) = 0;
+
   /// For a standby lane: when the oldest packet arrived that the first lane has yet to finish with, or never().
   /// Empty if the leg cannot tell, and so must be collected from in any case.
   virtual std::optional<TrueTime> oldest_left_by_first_lane() { return std::nullopt; }

@@ -64,6 +64,11 @@ TrueTime MemoryMediaLeg::oldest_unread() {
   return (is_standby_ ? link->second_media_reader() : link->in().media).next_time();
 }
 
+bool MemoryMediaLeg::is_fuller_than(double part) {
+  ports::MemoryLink* link = links_.get().link.get();
+  return link != nullptr && (is_standby_ ? link->second_media_reader() : link->in().media).fill() > part;
+}
+
 std::optional<TrueTime> MemoryMediaLeg::oldest_left_by_first_lane() {
   ports::MemoryLink* link = links_.get().link.get();
   if (link == nullptr) return TrueTime::never();

@@ -35,6 +35,7 @@ class MemoryMediaLeg final : public MediaLeg {
   Haul collect_as_standby(Taker& taker) override;
   Haul collect_all(Taker& taker) override;
   TrueTime oldest_unread() override;
+  bool is_fuller_than(double part) override;
   std::optional<TrueTime> oldest_left_by_first_lane() override;
   void set_alarm(TrueTime at) override;
   TrueTime alarm() const override;

@@ -133,6 +133,11 @@ std::size_t PacketRing::waiting(std::size_t most) const {
   return count;
 }
 
+bool PacketRing::is_fuller_than(double part) const {
+  const auto ahead = static_cast<std::size_t>(part * static_cast<double>(frames_));
+  return (std::atomic_ref(frame(ahead).tp_status).load(std::memory_order_acquire) & TP_STATUS_USER) != 0;
+}
+
 // The kernel queues a whole copy of a frame that is too long for the ring.
 std::size_t PacketRing::read_queued(std::span<mmsghdr> messages) const {
   const auto read = [&] {

@@ -45,6 +45,9 @@ class PacketRing {
   /// How many have come, up to `most`.
   std::size_t waiting(std::size_t most) const;
 
+  /// Whether those take more than that part of it, which is less than 1.
+  bool is_fuller_than(double part) const;
+
   /// One of those, counted from the oldest. Its bytes last until it is popped. Each must be asked for once, in order.
   Entry at(std::size_t ahead);
   void pop();

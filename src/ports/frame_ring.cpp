@@ -173,6 +173,11 @@ FrameReader::FrameReader(const FrameRing& ring, Place place)
   }
 }
 
+double FrameReader::fill() const {
+  const FrameRing::Position written = ring_.positions_.written->load(std::memory_order_relaxed);
+  return static_cast<double>(serial_of(written) - serial_of(position_) + 1) / ring_.count_;
+}
+
 std::optional<TimedFrame> FrameReader::take(std::span<std::uint8_t, wire::kMaxFrameSize> buffer, TrueTime until) {
   const std::optional<Found> found = find();
   if (!found || found->at > until) return std::nullopt;

@@ -107,6 +107,9 @@ class alignas(64) FrameReader {
   /// The time of the oldest unread frame, or never().
   TrueTime next_time();
 
+  /// The part of the ring that the unread frames take, or will before the writer next needs a block.
+  double fill() const;
+
   /// Lets the writer reuse the memory of all that has been taken. To be called after each batch.
   void commit();
 

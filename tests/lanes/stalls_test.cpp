@@ -105,5 +105,20 @@ TEST(AStalledControl, HoldsNoPacketForLongerThanItCanWait) {
   EXPECT_THAT(got.gap_samples, IsEmpty());
 }
 
+TEST(AStalledControl, HoldsNoMorePacketsThanTheRingsHaveRoomFor) {
+  for (const std::size_t lanes : {1, 2}) {
+    const Outcome got = play({.latency = 800ms,
+                              .lanes = lanes,
+                              .change = cue_of_another_source,
+                              .length = 2500ms,
+                              .has_small_rings = true,
+                              .stalled = Night::kControl,
+                              .stall_at = 400ms,
+                              .stall = 700ms});
+    EXPECT_THAT(got.silent, Each(0ns));
+    EXPECT_THAT(got.gap_samples, IsEmpty());
+  }
+}
+
 }  // namespace
 }  // namespace corvane::lanes
