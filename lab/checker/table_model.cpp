@@ -107,7 +107,7 @@ Spans TableModel::run(const std::vector<Edit>& edits, Outputs& outputs, const Re
       !edits.empty() && edits.front().verb == Verb::remove && edits.front().count == length(kEveryOutput);
   const bool spares_locks = is_recall && !edits.front().overrides_lock && std::ranges::any_of(outputs, is_locked);
   const Outputs before = spares_locks ? outputs : Outputs{};
-  const bool has_cuts = std::ranges::any_of(edits, &Edit::is_cut);
+  const bool has_cuts = std::ranges::any_of(edits, [](const Edit& it) { return it.is_cut || it.has_lost_backup; });
   Outputs uncut = has_cuts ? outputs : Outputs{};
   Spans sourced;
   for (const Edit& edit : edits) {
@@ -136,6 +136,7 @@ Spans TableModel::run(const std::vector<Edit>& edits, Outputs& outputs, const Re
 
     touched += span;
     patch(edit, span, is_recall, request, outputs);
+    if (edit.has_lost_backup) undo_cut_backup(uncut, span, outputs);
     if (edit.verb == Verb::delay && has_cuts) copy_delays_of_silent(outputs, span, uncut);
     if (edit.verb == Verb::delay) continue;
     sourced += span;

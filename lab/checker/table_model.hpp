@@ -31,6 +31,7 @@ class TableModel {
     std::int32_t value = 0;
     bool overrides_lock = false;
     std::int64_t uncut_width = 0;  ///< of the stream, if the edit is cut
+    bool has_lost_backup = false;  ///< an apply has since taken `backup` away
 
     bool is_stopped_by_a_lock() const {
       using enum control::Setting;
@@ -161,6 +162,7 @@ class TableModel {
   void run_cues(const std::function<bool(const Change&)>& is_meant, Outputs& outputs) const;
   Outputs outputs_at(std::size_t position) const;
   static void cut_outputs(const ShowChange& change, Outputs& outputs);
+  static void undo_cut_backup(const Outputs& uncut, Span span, Outputs& outputs);
   void cut_to_fit(const ShowChange& change);
   void keep_result(std::size_t change, const Outputs& result);
   std::vector<Edit> edits_of_file(const ShowChange& change, Outputs outputs, const IsLater& is_later,

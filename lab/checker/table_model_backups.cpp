@@ -35,11 +35,19 @@ Spans TableModel::run_backup_edit(const Edit& edit, Outputs& outputs) {
                                  : length(route) == width               ? output - route.lower()
                                                                         : had.channel;
     if (channel >= width || (means_all && firsts.size() > 1)) return {};
-    next[output].backup = {edit.stream, static_cast<std::int32_t>(channel - output)};
-    if (channel >= edit.width) next[output].backup.reset();
+    if (channel < edit.width) next[output].backup = {edit.stream, static_cast<std::int32_t>(channel - output)};
   }
   outputs = std::move(next);
   return touched;
+}
+
+/// An output whose new backup has been cut keeps its old one, if it keeps its first source.
+void TableModel::undo_cut_backup(const Outputs& uncut, Span span, Outputs& outputs) {
+  for (std::int64_t output = span.lower(); output < span.upper(); ++output) {
+    const Output had = output < std::ssize(uncut) ? uncut[output] : Output{};
+    Output& has = outputs[output];
+    has.backup = had.stream == has.stream && had.channel == has.channel ? had.backup : std::nullopt;
+  }
 }
 
 void TableModel::cut_backups(const ShowChange& change) {
@@ -54,7 +62,9 @@ void TableModel::cut_backups(const ShowChange& change) {
           edit.channel += kept;
           edit.count -= kept;
         }
-        change.cut_backup(each.edits.emplace_back(edit).backup, end);
+        Edit& rest = each.edits.emplace_back(edit);
+        change.cut_backup(rest.backup, end);
+        rest.has_lost_backup |= edit.backup && !rest.backup;
       }
     }
   }

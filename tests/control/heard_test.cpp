@@ -126,6 +126,7 @@ class RandomWork : public OneRack {
     for (const ListedRoute& it : listed.live.value_or(listed.routes)) told.push_back(feed_of(it.route));
     EXPECT_EQ(told, playing(0)) << "as a backup would have it";
     for (int output = 0; output < kOutputs; ++output) {
+      EXPECT_EQ(listed.outputs.at(output).sounding, amp().settings[output]) << "as a backup would have it";
       if (!listed.outputs.at(output).is_pending) {
         EXPECT_EQ(listed.outputs[output].settings, amp().settings[output]) << output;
       }
@@ -184,6 +185,36 @@ TEST_F(OneRack, AnUnmuteWaitsForTheNewSourceEvenThroughARestart) {
   model.silent_streams = {};
   EXPECT_EQ(outcome_after(1s, unmute), Outcome::acknowledged);
   EXPECT_FALSE(level(0).muted);
+}
+
+TEST_F(OneRack, AToneIsRefusedWhileAnUnmuteWaitsForTheNewSource) {
+  const Patch tone{.settings = {{rack(0), 0, 1, Setting::tone, 0, {-2000, 1000, 1s}}}};
+  ask(setting_of({0, 2}, Setting::mute, 1));
+  model.silent_streams = {1};
+  ask(swap(0, 0, 1));
+  ask(setting_of({0, 2}, Setting::mute, 0));
+  EXPECT_EQ(ask(tone, 3s).outcome, Outcome::refused);
+  model.silent_streams = {};
+  model.run_for(1s);
+  EXPECT_EQ(ask(tone, 3s).outcome, Outcome::acknowledged);
+}
+
+TEST_F(OneRack, AnArmedRecallWhoseBackupIsRemovedLeavesTheBackupThatPlays) {
+  ask(add(0, 2, 0));
+  ask(edit_of(Verb::backup, {0, 2}, 1));
+  ask(edit_of(Verb::backup, {2, 2}, 1));
+  ask(SaveScene{"act"});
+  ask(add(0, 2, 3));
+  ask(edit_of(Verb::backup, {0, 2}, 2));
+  ask(edit_of(Verb::backup, {2, 2}, 2));
+  fail_over();
+  const Feed on_backup = playing(0).at(0);
+  ASSERT_TRUE(on_backup.is_on_backup());
+  const Reply armed = ask(in(4s, RecallScene{"act"}));
+  ask(ApplyShow{.file = model.edited_file([](Plant& it) { it.streams[1].removed = true; }), .may_remove = {"*"}});
+  restart();
+  EXPECT_EQ(outcome_after(5s, armed), Outcome::superseded);
+  EXPECT_EQ(playing(0), (Feeds{on_backup, stereo(2, 0)})) << "another first source does not get the old one's backup";
 }
 
 TEST_F(OneRack, ABackupThatIsRemovedStopsPlayingUnderASwapThatWaits) {

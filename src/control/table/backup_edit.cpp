@@ -39,7 +39,7 @@ Result<> give_backup(const proto::Edit& edit, Span span, const Table& table, Out
     for (int each = 0; each < route.outputs.count; ++each) {
       const std::uint32_t channel = route.backup->first_channel + each;
       const bool fits = channel < channels_of(backup->stream) && (!edit.has_cut_to() || channel < edit.cut_to());
-      set_backup(outputs[route.outputs.first + each], fits ? asked.stream() : 0, channel);
+      if (fits) set_backup(outputs[route.outputs.first + each], asked.stream(), channel);
       set[route.outputs.first + each] = true;
       all_fit &= fits;
     }

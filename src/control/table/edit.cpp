@@ -10,9 +10,6 @@
 namespace corvane::control {
 namespace {
 
-/// Holds the place of channels that a version of the show has cut, since a later edit of that cue may swap them.
-constexpr StreamKey kCut = 1;
-
 Span span_of(std::size_t first, std::size_t end) {
   return {static_cast<media::OutputId>(first), static_cast<std::uint16_t>(end - first)};
 }
@@ -115,6 +112,16 @@ void undo_cut_patches(const Outputs& before, Outputs& outputs, EditResult& resul
   }
 }
 
+bool is_cut(const proto::Edit& edit) { return edit.has_cut_to() || edit.route().backup() == kCut; }
+
+/// The new backup of those outputs was cut. Each keeps the one that it had `before`, if that was for the same source.
+void undo_cut_backup(const Outputs& before, Span span, Outputs& outputs) {
+  for (int index = span.first; index < span.end(); ++index) {
+    const OutputState& kept = same_source(before[index], outputs[index]) ? before[index] : kBlankOutput;
+    set_backup(outputs[index], kept.backup(), kept.backup_channel());
+  }
+}
+
 std::string describe_locked(const std::vector<Span>& spans) {
   constexpr std::size_t kMostTold = 8;
   std::string text;
@@ -136,7 +143,7 @@ EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs) {
   for (std::size_t index = 0; is_recall && !edits[0].overrides_lock() && index < outputs.size(); ++index) {
     if (is_locked(outputs[index])) spared[index] = outputs[index];
   }
-  Outputs before_cuts = std::ranges::any_of(edits, &proto::Edit::has_cut_to) ? outputs : Outputs{};
+  Outputs before_cuts = std::ranges::any_of(edits, is_cut) ? outputs : Outputs{};
   for (const proto::Edit& edit : edits) {
     const Result<Span> span = check(edit, table, outputs).and_then([&](Span its) {
       const Result<> allowed = is_recall ? Result<>() : check_settings(edit, its, table, outputs);
@@ -144,7 +151,7 @@ EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs) {
         result.met_a_lock = std::ranges::any_of(std::span(outputs).subspan(its.first, its.count), is_locked);
       return allowed.map([&] { return its; });
     });
-    if (result.trouble.empty() && (!span || (edit.has_cut_to() && !is_backup_edit(edit))))
+    if (result.trouble.empty() && (!span || (is_cut(edit) && !is_backup_edit(edit))))
       result.trouble = span ? "an edit of the show took away some of what it was to play or set" : span.error().message;
     if (!span) continue;
     if (is_backup_edit(edit)) {
@@ -162,6 +169,7 @@ EditResult run_edits(const Edits& edits, const Table& table, Outputs& outputs) {
       continue;
     }
     run(edit, *span, is_recall, outputs);
+    if (edit.route().backup() == kCut) undo_cut_backup(before_cuts, *span, outputs);
     // A silent output keeps a delay for its next route.
     for (int index = span->first; index < span->end() && !before_cuts.empty(); ++index) {
       if (edit.verb() == proto::Edit::DELAY && before_cuts[index].stream() == 0)

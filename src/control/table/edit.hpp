@@ -11,6 +11,9 @@ namespace corvane::control {
 
 using Edits = google::protobuf::RepeatedPtrField<proto::Edit>;
 
+/// In a cue, holds the place of a source or a backup that a version of the show has cut. No stream has this key.
+inline constexpr StreamKey kCut = 1;
+
 struct EditResult {
   std::vector<bool> set;      ///< for each output, whether an edit set it, even to what it had
   std::vector<bool> sourced;  ///< the same, leaving out changes of delay

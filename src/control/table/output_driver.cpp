@@ -24,6 +24,17 @@ Serial next_switch(const Switcher& switcher) {
   return switcher.last().serial + (switcher.last().revision == switcher.revision() ? 0 : 1);
 }
 
+/// The first of those outputs that an unmute leaves muted, since its old source plays on.
+std::optional<std::size_t> first_muted_under_a_swap(const Table& table, std::size_t first, std::size_t end) {
+  Outputs outputs = table.outputs();
+  const Outputs outgoing = table.outgoing();
+  for (std::size_t index = first; index < std::min(end, outputs.size()); ++index) {
+    put_setting(outputs[index], Setting::mute, 0);
+    if (sounding_settings(outputs[index], outgoing[index])[Setting::mute] != 0) return index;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 // ---- Mutes that are not in the table
@@ -128,6 +139,9 @@ Result<> OutputDriver::check_tones(const Table& table, const proto::Op& op) cons
     for (std::size_t index = first; index < end; ++index) {
       if (unsaved_mutes_.holds_for_good(index) && !unmuted.contains(index)) return refuse_tone_on_muted(table, index);
     }
+    if (const std::optional<std::size_t> held = first_muted_under_a_swap(table, first, end))
+      return fail("output {} of {} is muted, and cannot be unmuted until its new source has arrived", *held + 1,
+                  table.show().name());
   }
   return {};
 }

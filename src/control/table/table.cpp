@@ -236,6 +236,7 @@ void Table::count_references(const Stored& stored, int step) {
   };
   const auto refer_to_sources = [&](const auto& fed) {
     for (const StreamKey stream : {fed.stream(), fed.backup()}) {
+      if (stream == kCut) continue;
       refer(Kind::kSource, stream);
       if (stream != 0 && !row.has_share() && (joins_[stream] += step) == 0) joins_.erase(stream);
     }

@@ -64,7 +64,7 @@ class Remains {
   void cut(proto::Share& share) const {
     for (proto::Route route : std::exchange(*share.mutable_routes(), {})) {
       route.set_count(fitting(route, route.count()));
-      for (const proto::Route& part : split_at_lost_backup(route)) {
+      for (const proto::Route& part : split_at_lost_backup(route, 0)) {
         if (part.count() > 0) *share.add_routes() = part;
       }
     }
@@ -75,7 +75,7 @@ class Remains {
       // An output that a later version brings back is a new one, so what has been done to this one is forgotten.
       if (cue.fired() > 0 && edit.route().output() >= show_.outputs()) continue;
       cut(edit);
-      for (const proto::Route& part : split_at_lost_backup(edit.route())) {
+      for (const proto::Route& part : split_at_lost_backup(edit.route(), kCut)) {
         *edit.mutable_route() = part;
         *cue.add_edits() = edit;
       }
@@ -113,13 +113,13 @@ class Remains {
     if (!streams_.contains(route.stream())) route.clear_stream();
   }
 
-  /// The outputs of `route` that keep their backup, and then those that lose it, if there are any of each.
-  std::vector<proto::Route> split_at_lost_backup(const proto::Route& route) const {
+  /// The outputs of `route` that keep their backup, and then those that get `lost` for it, if there are any.
+  std::vector<proto::Route> split_at_lost_backup(const proto::Route& route, StreamKey lost) const {
     std::uint32_t kept = 0;
     while (kept < route.count() && fits(route.backup(), route.backup_channel() + kept, route.output() + kept)) ++kept;
     if (route.backup() == 0 || kept == route.count()) return {route};
     proto::Route rest = part_of(route, kept, route.count());
-    rest.clear_backup();
+    rest.set_backup(lost);
     rest.clear_backup_channel();
     if (kept == 0) return {rest};
     return {part_of(route, 0, kept), rest};
