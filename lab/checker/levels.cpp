@@ -181,9 +181,10 @@ void allow_late_rises(const CheckContext& context, const Rack& rack, std::int64_
   for (const auto& [quiet, times] : wrong) {
     for (const Wait& wait : times.empty() ? std::vector<Wait>{} : waits_of(context, rack, output)) {
       // A table may have had a level for no time at all, between two requests of one turn.
-      bool may_have_had_it = wait.is_resumed;
+      bool may_have_had_it = wait.is_resumed && quiet == 0;
       for_each_edit(context, rack.node, output, setting, [&, level = quiet](const Request& it, const Adjusted& edit) {
-        may_have_had_it |= edit.value == level && it.accepted < wait.tail.known_over && it.closed >= wait.tail.stopped;
+        may_have_had_it |= edit.value == level && it.accepted < wait.tail.known_over &&
+                           (wait.is_resumed || it.closed >= wait.tail.stopped);
       });
       for (const auto& [value, its_times] : asked) {
         if (may_have_had_it && is_quieter(setting, quiet, value))

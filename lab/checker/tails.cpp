@@ -80,12 +80,24 @@ bool replaces(const AllowedRoutes& table, const Feed& feed, std::int64_t output)
          (next->stream != feed.stream || next->shift != feed.shift || (feed.backup && next->backup != feed.backup));
 }
 
+/// The wait that a route is in which begins at `started`, though the table has replaced it. `last` played before it.
+Wait wait_at_start(const Rack& rack, const Feed& feed, const std::optional<Feed>& last, std::int64_t output,
+                   TrueTime started) {
+  if (!last || replaces({{*last}}, feed, output)) return {{started}, true};
+  for (auto table = std::prev(rack.tables.upper_bound(started)); table != rack.tables.begin(); --table) {
+    const AllowedRoutes& earlier = *std::prev(table)->second;
+    if (!contains(earlier.silent, output) && !replaces(earlier, feed, output)) return {{table->first + 1ns}};
+  }
+  return {{started}, true};
+}
+
 }  // namespace
 
 std::vector<Wait> waits_of(const CheckContext& context, const Rack& rack, std::int64_t output) {
   std::vector<Wait> waits;
   std::optional<Wait> open;
   std::optional<std::size_t> life;
+  std::optional<Feed> last;
   for (const Rack::Spell& spell : rack.spells) {
     if (!spell.feed.feeds(output)) continue;
     const Feed feed = context.versions.original_of(spell.feed);
@@ -100,7 +112,10 @@ std::vector<Wait> waits_of(const CheckContext& context, const Rack& rack, std::i
     };
     auto table = rack.tables.upper_bound(spell.started);
     const bool begins_replaced = table != rack.tables.begin() && replaces(*std::prev(table)->second, feed, output);
-    if ((std::exchange(life, spell.life) != spell.life || !open) && begins_replaced) open = Wait{{spell.started}, true};
+    if (std::exchange(life, spell.life) != spell.life && begins_replaced)
+      open = wait_at_start(rack, feed, last, output, spell.started);
+    if (!open && begins_replaced) open = Wait{{spell.started}, true};
+    last = feed;
     if (!begins_replaced) open.reset();
     for (; table != rack.tables.end() && table->first < stopped; ++table) {
       if (replaces(*table->second, feed, output) == open.has_value()) continue;

@@ -18,7 +18,7 @@ std::vector<Tail> tails_of(const CheckContext& context, const Rack& rack, std::i
 /// A time in which a source played on, though the table had another for the output, whose stream had not come.
 struct Wait {
   Tail tail;                ///< `stopped` is when the table lost that source
-  bool is_resumed = false;  ///< the route began so, and its earlier level is not known
+  bool is_resumed = false;  ///< the route began so, and the box had not played it last, so its level is not known
 };
 
 std::vector<Wait> waits_of(const CheckContext& context, const Rack& rack, std::int64_t output);

@@ -147,3 +147,18 @@ def test_an_unmute_waits_for_a_swap_whose_stream_has_not_come(tmp_path, later, c
     )
     assert not Speaker(run, "amp").window(8.3, RATE // 2)[0].any()
     assert_moved_unmute_is_caught(run, tmp_path, later, complaint)
+
+
+@pytest.mark.parametrize("gain, complaint", [(-2000, "at -20 dB, unlike its table"), (0, "a source that it had lost")])
+def test_the_checker_knows_the_level_of_a_rack_that_restarts_while_a_swap_waits(tmp_path, gain, complaint):
+    run, _ = night(
+        tmp_path, at(2, "set-outputs", gain_db=-20), at(3, "set-outputs", gain_db=-6), patch(3.5), at(4, "power-off", "side"),
+        at(5, "swap-route", output=1, stream='"dead"', first_channel=1), at(5.5, "set-outputs", gain_db=0),
+        at(6, "power-off", "amp"), at(6.5, "power-on", "amp"),
+    )
+    run.assert_holds("play", "ack")
+    forged = Forgery(run, tmp_path / "forged")
+    for level in forged.find("amp", "level", 6.5):
+        level[2:] = [gain if field == -600 else field for field in level[2:]]
+    checked = forged.check()
+    assert checked.code == 1 and complaint in checked.stdout, checked.stdout
