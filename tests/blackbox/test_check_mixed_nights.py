@@ -15,6 +15,9 @@ ONLY_WEDGE = SHOW.replace('to = ["amp", "wedge"]', 'to = "wedge"')
 def test_a_failover_may_wait_for_a_thaw_and_for_nothing_else(tmp_path):
     show = WITH_GUEST.replace('stream = "mix",', 'stream = "mix", backup = "dj", delay_samples = 48000,')
     forged = night(tmp_path, '{ at = "5s", for = "500ms", do = "freeze", node = ["amp", "desk"] }', show=show)
+    for word in "stopped", "started":  # the rack judges by arrivals, and does not need the wait
+        forged.find("amp", word, 5.5, 5.6)[0][-1] += 476 * 48
+    forged.check().assert_holds("play")
     for ended in forged.find("conductor", "fault-ended", 5, 6):
         ended[0] -= SECOND // 20
     assert_caught(forged, "should have been selected")
