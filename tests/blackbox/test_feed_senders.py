@@ -8,7 +8,6 @@ from guests import Plant, sdp_by_hand
 from pace import at_paces, at_real_limits
 from product import CORVANE, as_file
 from sound import RATE, write_noise
-from test_successor_clients import StillOpen
 
 # Its one level is its mark, and its clock is 40 ppm fast.
 SENDER = """

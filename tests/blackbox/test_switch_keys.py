@@ -1,6 +1,7 @@
 """A change of keys on `corvane switch`, with the controller on a device's box."""
 
 import contextlib
+import json
 import shutil
 import subprocess
 
@@ -62,4 +63,5 @@ def test_the_old_keys_wait_for_a_switch_that_was_never_on_and_then_stay_retired_
             stop(program)
         shutil.rmtree(tmp_path / "desk")
         start_desk()
-        assert '"oldest_accepted":2' in "".join(pace.wait_for(lambda: keys() and machine.run("key", "status", "--json", "--controller", machine.api), 30).split())
+        pace.wait_for(keys, 30)
+        assert json.loads(machine.run("key", "status", "--json", "--controller", machine.api))["oldest_accepted"] == 2
