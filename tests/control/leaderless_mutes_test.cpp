@@ -1,4 +1,5 @@
 #include "control/desk_fixture.hpp"
+#include "control/show/show_leader.hpp"
 #include "control/stored.hpp"
 
 namespace corvane::control::test {
@@ -183,6 +184,19 @@ TEST_F(Leaderless, TheNextLeaderSavesAMuteThatNobodyAsksFor) {
   EXPECT_TRUE(is_muted());
 }
 
+TEST_F(Leaderless, AFullStoreIsAskedOnceToSaveAMuteAndAnUnmuteTakesItBack) {
+  lose_the_store();
+  send(request(mute(1, 1)));
+  model.controller().reboot();
+  model.run_for(1s);
+  model.store().full = true;
+  model.run_for(45s);
+  ASSERT_TRUE(is_muted());
+  EXPECT_EQ(desk().log(0, 100).size(), 1);
+  EXPECT_EQ(ask(mute(0, 1)).outcome, Outcome::pending);
+  EXPECT_FALSE(is_muted());
+}
+
 TEST_F(Leaderless, AMuteOutlastsAnEarlierUnmuteWhoseRetryComesSecondToARackThatWasAway) {
   for (const bool restarts : {false, true}) {
     const Request unmute = request(mute(0));
@@ -292,6 +306,46 @@ TEST_F(BesideAControllerWithNoStore, ItsCopyOfAMuteDoesNotActAfterAnUnmute) {
   ASSERT_EQ(model.controller(1 - leader).desk->mute_ahead(copy), 1);
   model.on_tick = [&] { ASSERT_EQ(model.node(0).settings[0][Setting::mute], 0); };
   model.run_for(3s);
+}
+
+TEST_F(BesideAControllerWithNoStore, AnUnmuteOfUnknownAgeEndsItsCopyOfAMuteButNoLaterMute) {
+  ASSERT_EQ(ask(mute(1)).outcome, Outcome::acknowledged);
+  ASSERT_EQ(ask(mute(0), 300ms).outcome, Outcome::acknowledged);
+  for (const auto& [age, is_muted] : {std::pair{800ms, 0}, {1000ms, 1}}) {
+    Request late = request(mute(1));
+    late.age = age;
+    ASSERT_EQ(model.controller(1 - leader).desk->mute_ahead(late), 1);
+    model.run_for(500ms);
+    EXPECT_EQ(model.node(0).settings[0][Setting::mute], is_muted);
+  }
+}
+
+TEST_F(BesideAControllerWithNoStore, AMuteThatIsRefusedForItsIdDoesNotStay) {
+  for (const bool is_copy_first : {true, false}) {
+    Request reused = request(mute(0));
+    ASSERT_EQ(ask(reused).outcome, Outcome::acknowledged);
+    reused.action = mute(1);
+    if (!is_copy_first) ask(reused);
+    ASSERT_EQ(model.controller(1 - leader).desk->mute_ahead(reused), 1);
+    model.run_for(100ms);
+    EXPECT_EQ(ask(reused).outcome, Outcome::refused);
+    model.run_for(6s);
+    EXPECT_EQ(model.node(0).settings[0][Setting::mute], 0) << is_copy_first;
+  }
+}
+
+TEST_F(BesideAControllerWithNoStore, ItMutesARackThatItsFileHasAndItsCopyOfTheStoreLacks) {
+  auto record = from_stored<proto::RegisterRecord>(model.store().contents.at(ShowLeader::kRegisterKey)).value();
+  const Blob older = model.edited_file([](Plant& plant) { plant.devices.erase(plant.devices.begin()); });
+  record.mutable_running()->mutable_version()->set_document(std::string(older.begin(), older.end()));
+  Model::Node& standby = model.controller(1 - leader);
+  standby.reboot();
+  standby.desk->on_followed({{ShowLeader::kRegisterKey, to_stored(record)}});
+  ASSERT_EQ(standby.desk->show()->document, older);
+  model.run_for(500ms);
+  EXPECT_EQ(standby.desk->mute_ahead(request(Patch{.settings = {{"*", 0, {}, Setting::mute, 1}}})), 3);
+  model.run_for(500ms);
+  for (const NodeId node : {0, 1, 2}) EXPECT_EQ(model.node(node).settings[0][Setting::mute], 1) << node;
 }
 
 TEST_F(BesideAControllerWithNoStore, AMuteThatTheLeaderCannotTakeEitherStandsOrIsRefused) {

@@ -59,6 +59,20 @@ TEST_F(Settings, APendingMuteReachesABoxThatIsPutBackAfterTheControllersRestart)
   EXPECT_EQ(outcome_after(0s, pending), Outcome::acknowledged);
 }
 
+TEST(ARackThatWasNeverHeard, HasItsMutesListedAsPending) {
+  Model model(small_plant(4));
+  model.node(0).power_off();
+  model.run_for(5s);
+  ControllerApi& desk = *model.controller().desk;
+  ASSERT_EQ(desk.submit({"mute", "crew", set(rack(0), Setting::mute, 1, 1)}).outcome, Outcome::pending);
+  model.run_for(1s);
+  EXPECT_TRUE(desk.devices().at(0).outputs.at(0).is_mute_pending);
+  EXPECT_FALSE(desk.devices().at(0).outputs.at(1).is_pending);
+  model.node(0).power_on();
+  model.run_for(5s);
+  EXPECT_FALSE(desk.devices().at(0).outputs.at(0).is_mute_pending);
+}
+
 TEST(ARackThatReturns, GetsEveryMuteThatAFullStoreHasNotSaved) {
   constexpr int kOutputs = 100;
   Model model(small_plant(3, kOutputs));

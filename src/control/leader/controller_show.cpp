@@ -1,6 +1,8 @@
 #include "control/leader/controller_show.hpp"
 
 #include <algorithm>
+#include <iterator>
+#include <set>
 
 #include "control/show/show_leader.hpp"
 #include "control/stored.hpp"
@@ -16,6 +18,30 @@ Uid uid_in(const CompiledShow& stored, const CompiledShow& before, Uid uid) {
     if (member.role == own->role && member.name == own->name && !member.removed) return member.uid;
   }
   return uid;
+}
+
+/// A standby's copy of the store may be older than its file. So mutes go to the devices whose names only the file has,
+/// too. Returns the members that it must then hear. They get no position, since the stored show has none for them.
+std::vector<Member> add_devices_of(const CompiledShow& file, CompiledShow& stored) {
+  std::set<std::string> names;
+  std::set<Uid> uids;
+  for (const Member& member : stored.members) {
+    names.insert(member.name);
+    names.insert(member.former_names.begin(), member.former_names.end());
+    uids.insert(member.uid);
+  }
+  std::set<Uid> added;
+  for (Plant::Device device : file.plant.devices) {
+    if (device.outputs == 0 || names.contains(device.name)) continue;
+    if (!uids.contains(device.uid)) added.insert(device.uid);
+    device.to_root = {};
+    device.feeds.clear();
+    stored.plant.devices.push_back(std::move(device));
+  }
+  std::vector<Member> members = stored.members;
+  std::ranges::copy_if(file.members, std::back_inserter(members),
+                       [&](const Member& it) { return added.contains(it.uid); });
+  return members;
 }
 
 }  // namespace
@@ -62,7 +88,10 @@ void ControllerShow::follow_store(const Contents& store) {
   stored_ = std::make_shared<const StoredShow>(StoredShow{
       .uid = id.uid, .version = id.version, .document = show_.document, .digest = id.digest, .model = show_.model});
   index_show();
-  key_server_.set_members(show_, uid_, has_foreign_switches_);
+  const Result<CompiledShow> file = compiler_.compile(file_.document);
+  CompiledShow heard;
+  heard.members = file ? add_devices_of(*file, show_) : show_.members;
+  key_server_.set_members(heard, uid_, has_foreign_switches_);
   key_server_.stop_serving();
 }
 

@@ -21,6 +21,20 @@ bool may_unmute(const Mailbox& mailbox) {
       mailbox.entries(), [&](const auto& it) { return std::ranges::any_of(it.second.op.patch().edits(), unmutes); });
 }
 
+/// Whether the mailbox mutes all those outputs already, as when a failing store has yet to take an earlier save.
+bool will_mute(const Mailbox& mailbox, Span span) {
+  std::vector<bool> muted(span.count);
+  for (const auto& [number, entry] : mailbox.entries()) {
+    if (!is_of_mutes(entry.op)) continue;
+    for (const proto::Edit& edit : entry.op.patch().edits()) {
+      const std::size_t end = std::min<std::size_t>(edit.route().output() + edit.route().count(), span.end());
+      for (std::size_t index = std::max<std::size_t>(edit.route().output(), span.first); index < end; ++index)
+        muted[index - span.first] = edit.value() != 0;
+    }
+  }
+  return std::ranges::count(muted, false) == 0;
+}
+
 }  // namespace
 
 void HeldMutes::run(LocalTime now) {
@@ -50,7 +64,7 @@ void HeldMutes::review(const Mirror& mirror, LocalTime now) {
     waiting_since_[device.uid][held.request] = since;
     if (now - std::max(since, last_unmute_.value_or(since)) < kWaitForRequest) continue;
     for (const Span span : held.outputs) {
-      if (span.end() <= device.outputs)
+      if (span.end() <= device.outputs && !will_mute(mirror.mailbox(), span))
         to_save_[device.uid].push_back({device.name, span.first, span.count, Setting::mute, 1});
     }
   }

@@ -169,13 +169,18 @@ void list_playing(const Plant& plant, const Mirror& mirror, const RouteLister& l
   }
 }
 
-/// `heard` has the settings that the receiver last reported as sounding. It may be empty if they are the same.
+/// `heard` has the settings that the receiver last reported as sounding. An output that it lacks has confirmed no mute.
 std::vector<ListedOutput> list_settings(const Outputs& outputs, const Outputs& heard) {
   std::vector<ListedOutput> listed;
   listed.reserve(outputs.size());
   for (const OutputState& output : outputs) {
     const OutputSettings settings = settings_of(output);
-    const OutputSettings reported = listed.size() < heard.size() ? settings_of(heard[listed.size()]) : settings;
+    OutputSettings reported = settings;
+    if (listed.size() >= heard.size()) {
+      reported[Setting::mute] = 0;
+    } else if (&heard != &outputs) {
+      reported = settings_of(heard[listed.size()]);
+    }
     listed.push_back({settings, static_cast<std::int32_t>(output.delay()), reported != settings, output.patched_by(),
                       settings[Setting::mute] > reported[Setting::mute], has_named_delay(output),
                       no_louder(settings, reported)});
@@ -219,7 +224,8 @@ ListedDevice list_device(const Receivers& receivers, const Mirror& mirror, Local
   const Outputs outputs = table.outputs();
   const Table& reported = mirror.table();
   const bool is_heard = &table == &reported && !reported.has_rows(Table::Kind::kOutgoing);
-  listed.outputs = list_settings(outputs, is_heard ? Outputs{} : sounding(reported.outputs(), reported.outgoing()));
+  listed.outputs = is_heard ? list_settings(outputs, outputs)
+                            : list_settings(outputs, sounding(reported.outputs(), reported.outgoing()));
   for (const media::Route& route : table.routes(outputs))
     listed.routes.push_back(
         lister.list(feed_of(route), *table.source(stream_key(route.stream)), backup_of(table, route)));

@@ -389,7 +389,8 @@ Reply Requests::reject(const Try& asked, const Rejection& rejection, bool is_by_
   }
   const proto::Op::End refusal = refusal_of(rejection.refusal, rejection.reason);
   Parts parts;
-  bool is_known_to_all = rejection.refusal == Refusal::id_reused;
+  // A standby may have sent a mute on, and only a refusal that is logged ends that.
+  bool is_known_to_all = rejection.refusal == Refusal::id_reused && !mutes_any(asked.request);
   const Mirror* gone = nullptr;
   for (const Uid uid : intake_.named_in(asked.request)) {
     const Mirror& mirror = receivers_.at(uid);

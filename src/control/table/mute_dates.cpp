@@ -6,6 +6,8 @@ namespace corvane::control {
 namespace {
 
 constexpr std::size_t kMostDates = 4096;
+/// The copies of one mute that several controllers pass on are dated within this of each other.
+constexpr Duration kSpreadOfCopies = 100ms;
 
 void note(std::map<std::size_t, LocalTime>& times, const std::vector<bool>& outputs, LocalTime time) {
   for (std::size_t index = 0; index < outputs.size(); ++index) {
@@ -54,7 +56,16 @@ void MuteDates::note_mute(RequestKey request, const std::vector<bool>& outputs) 
 }
 
 void MuteDates::note_unmute(RequestKey request, const std::vector<bool>& outputs) {
-  if (is_exact(request)) note(unmuted_, outputs, dates_.at(request).earliest);
+  const auto date = dates_.find(request);
+  if (date == dates_.end()) return;
+  if (date->second.is_exact) return note(unmuted_, outputs, date->second.earliest);
+  // Whatever its age, it has ended the last mute, and so that mute's copies under other ids.
+  for (const auto& [index, muted] : muted_) {
+    if (index >= outputs.size() || !outputs[index]) continue;
+    const LocalTime time = std::min(muted + kDoubtOfDates + kSpreadOfCopies, date->second.earliest);
+    LocalTime& last = unmuted_.try_emplace(index, time).first->second;
+    last = std::max(last, time);
+  }
 }
 
 std::vector<bool> MuteDates::left_of_mute(RequestKey request, std::vector<bool> outputs) const {
