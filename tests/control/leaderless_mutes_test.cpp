@@ -325,10 +325,10 @@ TEST_F(BesideAControllerWithNoStore, AMuteThatIsRefusedForItsIdDoesNotStay) {
     Request reused = request(mute(0));
     ASSERT_EQ(ask(reused).outcome, Outcome::acknowledged);
     reused.action = mute(1);
-    if (!is_copy_first) ask(reused);
+    if (!is_copy_first) ask_until_available(reused);
     ASSERT_EQ(model.controller(1 - leader).desk->mute_ahead(reused), 1);
     model.run_for(100ms);
-    EXPECT_EQ(ask(reused).outcome, Outcome::refused);
+    EXPECT_EQ(ask_until_available(reused).outcome, Outcome::refused);
     model.run_for(6s);
     EXPECT_EQ(model.node(0).settings[0][Setting::mute], 0) << is_copy_first;
   }
