@@ -5,6 +5,7 @@
 
 #include <iostream>
 #include <memory>
+#include <thread>
 
 #include "api/json.hpp"
 #include "cli/controller_client.hpp"
@@ -120,17 +121,49 @@ Result<Exit> back_up(Arguments& arguments) {
   });
 }
 
-Result<Exit> restore(Arguments& arguments) {
-  Json body = Json::object();
-  // A large file takes a while to read and to send, and a mute that is given meanwhile must stay.
-  if (arguments.show_file.empty() && !arguments.only_preview) {
-    if (const std::optional<std::uint64_t> order = arguments.client.last_order()) body["asked_after"] = *order;
+/// The `order` of the last entry in the log that is known to be older than `began`, or zero. It waits for a leader.
+Result<std::uint64_t> last_order_before(ControllerClient& client, std::chrono::steady_clock::time_point began) {
+  constexpr std::uint64_t kMostRead = 1000;
+  const auto time_in = [](const Json& it) {
+    const Json time = it.value("time", Json());
+    return time.is_string() ? api::parse_time(time.get<std::string>()) : std::nullopt;
+  };
+  const Result<Json> log = client.get("/api/v1/log?limit=1").and_then([&](const Json& head) {
+    const std::uint64_t last = head.value("last", std::uint64_t{0});
+    return client.get(fmt::format("/api/v1/log?after={}&limit={}", last - std::min(last, kMostRead), kMostRead));
+  });
+  if (!log) return tl::unexpected(log.error());
+  // A leader that has just started learns the time from the devices.
+  std::optional<ShowTime> now;
+  for (int tries = 0; !now && tries < 40; ++tries) {
+    if (tries > 0) std::this_thread::sleep_for(50ms);
+    const Result<Json> status = client.get("/api/v1/status");
+    if (!status) return tl::unexpected(status.error());
+    now = time_in(*status);
   }
+  const Duration age = std::chrono::steady_clock::now() - began;
+  std::uint64_t order = 0;
+  for (const Json& entry : log->value("entries", Json::array())) {
+    const std::optional<ShowTime> time = time_in(entry);
+    if (!time) continue;
+    if (!now || *time + age >= *now) break;
+    order = entry.value("order", order);
+  }
+  return order;
+}
+
+Result<Exit> restore(Arguments& arguments) {
+  // A large file takes a while to read and to send, and a mute that is given meanwhile must stay.
+  const auto began = std::chrono::steady_clock::now();
+  const bool acts = arguments.show_file.empty() && !arguments.only_preview;
+  const std::optional<std::uint64_t> at_once = acts ? arguments.client.last_order() : 0;
   std::string bytes;
   return read_with(arguments.file, patch_files::kMostBackupBytes, bytes, patch_files::read_backup)
       .and_then([&](const patch_files::Backup& backup) {
         if (!arguments.show_file.empty()) return write_show(arguments, backup);
-        return send(arguments, "/api/v1/restore", bytes, std::move(body));
+        const Result<std::uint64_t> order = at_once ? *at_once : last_order_before(arguments.client, began);
+        if (!order) return arguments.client.give_up(order.error());
+        return send(arguments, "/api/v1/restore", bytes, {{"asked_after", *order}});
       });
 }
 

@@ -308,6 +308,22 @@ def test_a_restore_lifts_no_mute_that_came_while_its_command_read_the_file(tmp_p
         assert [(it["receiver"], it["output"]) for it in api.get("/outputs")["outputs"] if it["muted"]] == [("array", 2)]
 
 
+def test_a_restore_that_began_with_no_leader_lifts_only_the_earlier_mutes(tmp_path):
+    slow = tmp_path / "slow"
+    os.mkfifo(slow)
+    with patchable(tmp_path) as (plant, api), ThreadPoolExecutor() as pool:
+        ask(plant, "backup", tmp_path / "backup")
+        ask(plant, "output", "mute", "wedge-1:1")
+        plant.fault("power-off", "node=control")
+        restore = pool.submit(ask, plant, "restore", slow, "--yes")
+        with slow.open("w") as file:
+            plant.fault("power-on", "node=control")
+            ask(plant, "output", "mute", "array:2")
+            file.write((tmp_path / "backup").read_text())
+        assert "left muted: array:2" in restore.result()
+        assert [(it["receiver"], it["output"]) for it in api.get("/outputs")["outputs"] if it["muted"]] == [("array", 2)]
+
+
 def test_a_preview_tells_that_the_apply_would_be_refused(tmp_path):
     with patchable(tmp_path) as (plant, api):
         ask(plant, "backup", tmp_path / "backup")
