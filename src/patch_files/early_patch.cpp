@@ -1,5 +1,6 @@
 #include "patch_files/early_patch.hpp"
 
+#include "control/table/edit.hpp"
 #include "media/description.hpp"
 
 namespace corvane::patch_files {
@@ -38,6 +39,26 @@ bool takes_a_stream_away(const control::Patch& early, const Snapshot& live) {
   std::set<std::pair<std::string_view, std::string_view>> kept;
   for (const Edit& edit : early.edits) kept.emplace(edit.receiver, edit.stream);
   return std::ranges::any_of(live.routes, [&](const Edit& it) { return !kept.contains({it.receiver, it.stream}); });
+}
+
+/// Removes the routes of `live` from the outputs that `early` neither patches nor silences.
+std::vector<Edit> removals_beside(const control::Patch& early, const Snapshot& live) {
+  std::map<std::string, std::vector<bool>> left;
+  for (const auto& [receiver, outputs] : live.outputs) left[receiver].resize(outputs.size());
+  const auto mark = [&](const Edit& edit, bool is_left) {
+    if (edit.verb != Verb::add && edit.verb != Verb::remove) return;
+    std::vector<bool>& outputs = left[edit.receiver];
+    const int end = std::min<int>(edit.output + edit.channels.value(), std::ssize(outputs));
+    for (int each = edit.output; each < end; ++each) outputs[each] = is_left;
+  };
+  for (const Edit& route : live.routes) mark(route, true);
+  for (const Edit& edit : early.edits) mark(edit, false);
+  std::vector<Edit> removals;
+  for (const auto& [receiver, outputs] : left) {
+    for (const Span span : control::spans_of(outputs))
+      removals.push_back({Verb::remove, receiver, span.first, {}, 0, span.count});
+  }
+  return removals;
 }
 
 /// Turns the saved patch into one for the running show.
@@ -160,6 +181,7 @@ std::optional<EarlyPatch> early_patch(const control::Patch& saved, const Snapsho
   Translator(running, restored).add(saved, early.patch);
   early.frees_room = has_less_room && takes_a_stream_away(early.patch, live);
   if (!would_cut && !early.is_needed && !early.frees_room) return std::nullopt;
+  if (early.frees_room) early.clearing = removals_beside(early.patch, live);
   early.patch.scenes = live.scenes;
   return early;
 }

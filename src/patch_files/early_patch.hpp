@@ -13,6 +13,8 @@ struct EarlyPatch {
   bool is_needed = false;
   /// The apply may leave too little room for the later routes that this removes.
   bool frees_room = false;
+  /// If it frees room: these remove the later routes from the outputs that `patch` cannot restore yet.
+  std::vector<control::Edit> clearing{};
 };
 
 /// `edit`, as it is to be checked before `early` has been made.

@@ -136,10 +136,12 @@ class Runner {
   /// The apply follows as soon as the routes have switched, whether or not each receiver has proved them.
   Stop switch_early() {
     if (!asked_.early) return {};
-    if (!asked_.is_edit_checked && !asked_.request.is_half_done) {
-      if (const auto fits = check(after(asked_.early, *asked_.edit)); !fits) return refuse(fits.error().message);
-      asked_.is_edit_checked = true;
-    }
+    if (Stop stop = asked_.is_edit_checked || asked_.request.is_half_done ? Stop() : check_edit()) return stop;
+    asked_.is_edit_checked = true;
+    // Those outputs fall silent until the last patch, so only if the apply cannot do without their room.
+    const std::vector<control::Edit> clearing = std::exchange(asked_.early->clearing, {});
+    if (!clearing.empty() && !check(*asked_.edit))
+      std::ranges::copy(clearing, std::back_inserter(asked_.early->patch.edits));
     const Reply reply = send_early(asked_.early->patch);
     asked_.request.is_half_done = is_taken(reply);
     if (reply.outcome == Outcome::refused && asked_.early->is_needed) return refuse(reply.reason);
@@ -149,6 +151,17 @@ class Runner {
     const auto may_follow = [&] { return has_switched && (!asked_.early->frees_room || check(*asked_.edit)); };
     const bool is_open = reply.outcome == Outcome::unavailable || (reply.outcome == Outcome::pending && !may_follow());
     return is_open ? Stop(waits(reply.reason, reply.wait)) : Stop();
+  }
+
+  /// Nothing switches while the apply would wait, since it may yet be refused: a receiver may just have died.
+  Stop check_edit() {
+    control::ApplyShow edit = after(asked_.early, *asked_.edit);
+    if (const auto fits = check(edit); !fits) return refuse(fits.error().message);
+    edit.base = asked_.base;
+    edit.purpose = id_of(kEditIdPrefix);
+    const auto is_ready = check(std::move(edit));
+    if (!is_ready) return waits(is_ready.error().message);
+    return {};
   }
 
   Result<std::vector<control::Loss>> check(control::ApplyShow edit) const {

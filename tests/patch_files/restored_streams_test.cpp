@@ -367,6 +367,51 @@ TEST(ARestore, RemovesLaterRoutesBeforeItSlowsTheirLink) {
   EXPECT_EQ(plant.model.node(0).playing().size(), 1);
 }
 
+TEST(ARestore, FreesRoomOnOutputsWhoseSavedStreamHasGone) {
+  const auto file = [](std::string_view rate, std::string_view first) {
+    return parsed(fmt::format(R"(name = "Gig"
+      latency = "20ms"
+      controller = [{{ name = "control" }}]
+      device = [{{ name = "amp", kind = "amplifier", outputs = 8, link = {{ rate = "{0}" }} }},
+                {{ name = "desk", kind = "console", grandmaster = true }}]
+      stream = [{{ name = "{1}", from = "desk", channels = 8 }}, {{ name = "s{{2..4}}", from = "desk", channels = 2 }}])",
+                              rate, first));
+  };
+  RunningPlant plant(file("20M", "band"));
+  ASSERT_THAT(plant.ask(Patch{{{Verb::add, "amp", 0, "band"}}}), IsAcknowledged());
+  const Backup backup = plant.back_up();
+  ASSERT_THAT(plant.apply(file("100M", "dj")), IsAcknowledged());
+  ASSERT_THAT(plant.ask(Patch{{{Verb::add, "amp", 2, "s2"}, {Verb::add, "amp", 4, "s3"}, {Verb::add, "amp", 6, "s4"}}}),
+              IsAcknowledged());
+  FileSteps steps = plant.steps_to_restore(backup);
+  ASSERT_FALSE(plant.desk().check(steps.edit.value()));
+  EXPECT_THAT(plant.run(steps), IsAcknowledged());
+  EXPECT_THAT(differences(backup.tables, plant.tables()), testing::IsEmpty());
+}
+
+TEST(ARestore, OfALatencySwitchesNothingIfAReceiverHasJustDied) {
+  const auto file = [](std::string_view latency, std::string_view streams) {
+    return parsed(fmt::format(R"(name = "Gig"
+      latency = "{}"
+      controller = [{{ name = "control" }}]
+      device = [{{ name = "amp{{1..2}}", kind = "amplifier", outputs = 4 }},
+                {{ name = "desk", kind = "console", grandmaster = true }}]
+      stream = [{{ name = {}, from = "desk", channels = 2 }}]
+      route = [{{ stream = "mix", to = "amp*" }}])",
+                              latency, streams));
+  };
+  RunningPlant plant(file("20ms", R"("mix")"));
+  const Backup backup = plant.back_up();
+  ASSERT_THAT(plant.apply(file("10ms", R"(["mix", "extra"])")), IsAcknowledged());
+  ASSERT_THAT(plant.ask(Patch{{{Verb::add, "amp1", 2, "extra"}}}), IsAcknowledged());
+  plant.model.run_for(4s);
+  plant.model.node(1).power_off();
+  const control::Reply reply = plant.restore(backup);
+  EXPECT_EQ(reply.outcome, control::Outcome::refused);
+  EXPECT_THAT(reply.reason, testing::HasSubstr("would echo"));
+  EXPECT_EQ(plant.model.node(0).playing().size(), 2);
+}
+
 TEST(ARestore, MovesAFeedBackToItsNetwork) {
   const auto on = [](const char* leg) {
     return with_mics(

@@ -95,6 +95,11 @@ ApplyFacts Applies::facts(LocalTime now) const {
           now,           context_.host.may_have_rival()};
 }
 
+LocalTime Applies::first_asked(const std::string& id, LocalTime now) const {
+  std::erase_if(first_asked_, [&](const auto& each) { return now - each.second > kLongestRetry; });
+  return first_asked_.try_emplace(key_of(id), now).first->second;
+}
+
 // ---- The quorum
 
 bool Applies::excuses(const proto::Keeper& keeper) const {
@@ -334,10 +339,8 @@ tl::expected<Applies::Proposal, Reply> Applies::judge(const Request& request, Lo
   Result<Proposal> proposal = propose(apply, random_.next(), now);
   if (!proposal) return must_refuse(Refusal::invalid, proposal.error().message);
 
-  std::erase_if(first_asked_, [&](const auto& each) { return now - each.second > kLongestRetry; });
-  const LocalTime first_asked = first_asked_.try_emplace(key_of(request.id), now).first->second;
-  return check_apply(facts(now), {request, proposal->next, proposal->plan, first_asked, context_.own_uid,
-                                  context_.compiler.is_rehearsal, context_.outlet})
+  return check_apply(facts(now), {request, proposal->next, proposal->plan, first_asked(request.id, now),
+                                  context_.own_uid, context_.compiler.is_rehearsal, context_.outlet})
       .and_then([&] { return check_keepers(proposal->version, apply.kind != Kind::apply); })
       .map([&] { return std::move(*proposal); });
 }

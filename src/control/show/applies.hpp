@@ -74,7 +74,8 @@ class Applies {
 
   Result<std::vector<Loss>> losses(const ApplyShow& apply, LocalTime now) const;
 
-  /// See ControllerApi::check().
+  /// See ControllerApi::check(). One that has a `base` is about to be sent, with its `purpose` as the request's id.
+  /// It fails for as long as it would have to wait, too.
   Result<std::vector<Loss>> check(const ApplyShow& apply, LocalTime now) const;
 
   /// What the running show waits for until every box in reach has saved it, and every removed receiver is silent.
@@ -149,6 +150,7 @@ class Applies {
   void write(const Request& request, std::uint64_t digest, Proposal proposal);
   void merge_receipts(const OtherVersion* kept);
   ApplyFacts facts(LocalTime now) const;
+  LocalTime first_asked(const std::string& id, LocalTime now) const;
   const proto::ShowReceipt* find(RequestKey request, std::uint64_t digest) const;
   Reply while_committing(Reply outcome) const;
   Reply progress_of(const proto::ShowReceipt& receipt, LocalTime now) const;
@@ -158,7 +160,7 @@ class Applies {
   Context context_;
   Random random_;
   mutable std::map<Key, Waiting> waiting_;
-  std::map<RequestKey, LocalTime> first_asked_;
+  mutable std::map<RequestKey, LocalTime> first_asked_;
   std::set<Uid> being_removed_;
   std::map<Uid, Patching> being_patched_;
   ShowId changes_of_;

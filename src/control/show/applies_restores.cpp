@@ -6,9 +6,11 @@ namespace corvane::control {
 Result<std::vector<Loss>> Applies::check(const ApplyShow& apply, LocalTime now) const {
   return propose(apply, 1, now).and_then([&](Proposal&& it) -> Result<std::vector<Loss>> {
     const Request request{.action = apply};
-    const Verdict verdict = check_apply(facts(now), {request, it.next, it.plan, LocalTime{}, context_.own_uid,
+    const bool is_due = apply.base != 0;
+    const LocalTime asked = is_due ? first_asked(apply.purpose, now) : LocalTime{};
+    const Verdict verdict = check_apply(facts(now), {request, it.next, it.plan, asked, context_.own_uid,
                                                      context_.compiler.is_rehearsal, context_.outlet});
-    if (!verdict && verdict.error().outcome == Outcome::refused) return fail("{}", verdict.error().reason);
+    if (!verdict && (is_due || verdict.error().outcome == Outcome::refused)) return fail("{}", verdict.error().reason);
     return std::move(it.plan.losses);
   });
 }
