@@ -470,8 +470,9 @@ bool may_give_another_sound(const CheckContext& context, const Request& apply, S
   const StreamId was = context.versions.at(before->show).streams.at(stream);
   const StreamId is = context.versions.at(apply.head.scene).streams.at(stream);
   if (context.versions.channels_of(was) == 0) return false;
-  return was != is || !before->card_inputs.contains(was) || !made->card_inputs.contains(is) ||
-         before->card_inputs.at(was) != made->card_inputs.at(is);
+  if (was != is || before->card_inputs.contains(was) != made->card_inputs.contains(is)) return true;
+  if (!made->card_inputs.contains(is)) return context.versions.is_always_a_file(is);
+  return before->card_inputs.at(was) != made->card_inputs.at(is);
 }
 
 }  // namespace
