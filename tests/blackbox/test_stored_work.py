@@ -5,6 +5,7 @@ from live import PATIENCE_S, eventually, sleep
 from patching import add, ask
 from product import as_file
 from test_migration import SAMPLES, final, plant_from
+from test_successor_clients import is_open, should
 
 pytestmark = pytest.mark.rig
 
@@ -59,6 +60,17 @@ def test_a_plant_and_its_backup_still_know_which_delays_were_named(tmp_path, los
         later = (sample / "show.toml").read_text().replace("outputs = 3, delay_samples = 0", "outputs = 3, delay_samples = 96")
         ask(plant, "show", "apply", as_file(later, tmp_path / "later.toml"))
         assert [it["delay_samples"] for it in api.get("/routes")["routes"]] == [0, 0, 96]
+
+
+@is_open
+def test_the_same_file_leaves_the_crews_delay_after_an_upgrade(tmp_path):
+    def delays():
+        return [it["delay_samples"] for it in api.get("/routes")["routes"]]
+
+    with plant_from(tmp_path, "unmarked-delay/plant.tar.xz", "nothing", "unmarked-delay/show.toml") as (plant, api, _):
+        assert delays() == [240]
+        ask(plant, "show", "apply", SAMPLES / "unmarked-delay/show.toml")
+        should(delays() == [240], delays())
 
 
 @pytest.mark.parametrize("lost", ["nothing", "store"])
