@@ -193,7 +193,12 @@ def test_a_restore_outlasts_a_dead_controller_and_a_receiver_that_is_off_and_run
             plant.fault("power-on", "node=control", f"disk={store}")
 
         def outcome():
-            return json.loads(plant.ask("restore", backup, "--id", "back", "--json", "--wait", 0).stdout).get("outcome")
+            said = json.loads(plant.ask("restore", backup, "--id", "back", "--json", "--wait", 0).stdout)
+            if store == "kept" or "wedge-3 may have taken an earlier try" not in said.get("error", ""):
+                return said.get("outcome")
+            # No rack that can be heard has the patch, so only a client that has seen no outcome may go on.
+            body = {"id": "back", "text": backup.read_text(), "ticket": api.get("/log")["ticket"]}
+            return api.send("POST", "/restore?wait_ms=0", body).json.get("outcome")
 
         # A client that does not wait has only the show restored, and is told to send it again.
         def sends_until_the_show_is_back():
