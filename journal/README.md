@@ -252,3 +252,19 @@ Each bug has a page in [bugs/](bugs/README.md). [detailed-rules/](detailed-rules
 | [breaking-the-switch](breaking-the-switch.md) | An independent test of the switch, memory ports, trunks and the installed rehearsal |
 | [breaking-the-wake-grid-and-feeds](breaking-the-wake-grid-and-feeds.md) | An independent test of the wake grid, the binding of feeds and the short export. Bursts kept patches pending. |
 | [changes-in-0.2.0](changes-in-0.2.0.md) | The changelog keeps features and upgrade steps. Its line for each fix is here |
+
+## After 0.2.0
+
+| | What was decided |
+|---|---|
+| [absent-values](absent-values.md) | What a file leaves out. |
+| [counting-a-cards-frames](counting-a-cards-frames.md) | A card's frames are counted against time. |
+| [dated-mutes](dated-mutes.md) | Mutes have an age. |
+| [edits-at-scale](edits-at-scale.md) | Large requests, and the samples and mutes beside them. |
+| [forgetting-requests](forgetting-requests.md) | When a request is forgotten. |
+| [pacing-repairs](pacing-repairs.md) | A trunk's repairs give way to new data. |
+| [reading-a-backlog](reading-a-backlog.md) | Reading a backlog. |
+| [restore-without-a-mute](restore-without-a-mute.md) | A restore with no mute step. |
+| [timers-and-rounded-timestamps](timers-and-rounded-timestamps.md) | Feeds from senders that wake on a timer, or round their timestamps. |
+| [what-is-heard](what-is-heard.md) | Who decides what is heard. |
+| [what-outlives-a-disk](what-outlives-a-disk.md) | Facts that must outlive one disk: switches, retirements, tokens and feeds' senders. |

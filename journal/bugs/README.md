@@ -816,3 +816,111 @@ The [known issues](../../docs/reference/known-issues.md) are those that are open
 | [bug-withdrawal-unnamed-without-show-time](bug-withdrawal-unnamed-without-show-time.md) | A withdrawal did not name a receiver that had switched |
 | [bug-woken-controller-obeyed-an-old-osc-mute](bug-woken-controller-obeyed-an-old-osc-mute.md) | A controller that woke obeyed an old OSC mute |
 | [bug-deaf-card-that-serves](bug-deaf-card-that-serves.md) | A node whose card stamps no arrivals never fell back, if it started before its grandmaster |
+| [bug-a-command-gave-up-on-a-long-read](bug-a-command-gave-up-on-a-long-read.md) | `backup` and `output list` gave up on a large plant |
+| [bug-a-guest-cleared-the-active-scene](bug-a-guest-cleared-the-active-scene.md) | A guest cleared the active scene |
+| [bug-a-guests-request-held-up-the-show](bug-a-guests-request-held-up-the-show.md) | A guest's long request held up mutes and recalls |
+| [bug-a-label-made-a-recall-late](bug-a-label-made-a-recall-late.md) | A label made a recall seconds late |
+| [bug-a-large-restore-switched-racks-apart](bug-a-large-restore-switched-racks-apart.md) | A restore of many scenes switched racks apart |
+| [bug-a-mute-waited-for-a-dead-leader](bug-a-mute-waited-for-a-dead-leader.md) | A mute waited two seconds for a dead leader |
+| [bug-a-read-held-up-a-mute](bug-a-read-held-up-a-mute.md) | A list, a long pattern or NMOS held up a mute |
+| [bug-a-refused-mute-stayed-in-force](bug-a-refused-mute-stayed-in-force.md) | A mute that was refused stayed in force |
+| [bug-a-repaired-box-dropped-the-pending-mute](bug-a-repaired-box-dropped-the-pending-mute.md) | A repaired box dropped the pending mute |
+| [bug-a-returning-rack-got-only-32-mutes](bug-a-returning-rack-got-only-32-mutes.md) | A rack that returned got only 32 unsaved mutes |
+| [bug-a-stream-name-spoilt-every-sheet](bug-a-stream-name-spoilt-every-sheet.md) | A foreign stream's name spoilt every sheet |
+| [bug-a-taken-back-mute-acted-again](bug-a-taken-back-mute-acted-again.md) | A mute that was taken back acted again at the next leader |
+| [bug-a-version-missed-its-sample](bug-a-version-missed-its-sample.md) | A change of latency, and a take's end, came after their sample |
+| [bug-a-woken-leader-muted-the-show](bug-a-woken-leader-muted-the-show.md) | An old leader that woke muted the show |
+| [bug-acknowledged-request-was-later-superseded](bug-acknowledged-request-was-later-superseded.md) | An acknowledged request was later called superseded |
+| [bug-an-edit-took-the-square-of-the-show](bug-an-edit-took-the-square-of-the-show.md) | An edit took time as the square of the show |
+| [bug-an-emptied-desk-was-silent-for-minutes](bug-an-emptied-desk-was-silent-for-minutes.md) | A desk with many scenes and an empty disk was silent for minutes |
+| [bug-an-unsaved-mute-ended-with-a-restart](bug-an-unsaved-mute-ended-with-a-restart.md) | An unsaved mute ended when its rack restarted |
+| [bug-any-box-released-a-scene](bug-any-box-released-a-scene.md) | Any box's key could release a half-sent scene |
+| [bug-apply-cut-a-patch-beyond-a-split](bug-apply-cut-a-patch-beyond-a-split.md) | An apply cut the patch that a laptop had made beyond a split |
+| [bug-armed-change-became-a-removal](bug-armed-change-became-a-removal.md) | An armed change whose stream was removed silenced what played |
+| [bug-armed-recall-lost-its-backup](bug-armed-recall-lost-its-backup.md) | An armed recall whose backup was removed silenced the spare desk |
+| [bug-backup-under-a-held-gain](bug-backup-under-a-held-gain.md) | A backup saved routes that had never played |
+| [bug-blink-failed-over-from-a-whole-desk](bug-blink-failed-over-from-a-whole-desk.md) | One network's blink failed over from a whole desk |
+| [bug-box-ran-with-its-neighbours-key](bug-box-ran-with-its-neighbours-key.md) | A box with its neighbour's key played, and no mute reached it |
+| [bug-calibration-of-an-absent-cable](bug-calibration-of-an-absent-cable.md) | A calibration for a cable that was not there gave a false lock |
+| [bug-calls-that-awaited-the-store-had-no-limit](bug-calls-that-awaited-the-store-had-no-limit.md) | Calls that awaited the store had no limit |
+| [bug-card-rate-never-learnt](bug-card-rate-never-learnt.md) | A card with a poor crystal clicked for ever, or played out of step unmarked |
+| [bug-change-of-jacks-latency-unreported](bug-change-of-jacks-latency-unreported.md) | A change of JACK's latency lost sound with no gap |
+| [bug-checker-excused-any-level-after-a-restart](bug-checker-excused-any-level-after-a-restart.md) | The checker excused any level after a restart in mid-swap |
+| [bug-console-patched-a-strangers-announcement](bug-console-patched-a-strangers-announcement.md) | The console patched a stranger's announcement for a stream that was playing |
+| [bug-cue-fired-by-a-provisional-time](bug-cue-fired-by-a-provisional-time.md) | A rack that started on a fast provisional time kept a cue that it had fired early |
+| [bug-dead-rack-emptied-the-request-log](bug-dead-rack-emptied-the-request-log.md) | One dead rack emptied the log of requests |
+| [bug-diff-missed-a-feeds-network](bug-diff-missed-a-feeds-network.md) | A diff missed a feed's move to the other network |
+| [bug-empty-store-began-from-a-stale-copy](bug-empty-store-began-from-a-stale-copy.md) | An empty store gave blank racks a version that it knew to be old |
+| [bug-empty-store-undid-a-second-controllers-work](bug-empty-store-undid-a-second-controllers-work.md) | After a lost store and a jump back, a waiting request undid a second controller's work |
+| [bug-every-mute-waited-for-a-dead-standby](bug-every-mute-waited-for-a-dead-standby.md) | Every mute waited for a dead standby |
+| [bug-export-left-the-wrong-microphone](bug-export-left-the-wrong-microphone.md) | An applied export left the wrong microphone on the PA |
+| [bug-export-needed-the-plants-wav](bug-export-needed-the-plants-wav.md) | An export could not be applied from the crew's machine |
+| [bug-fast-card-sends-chopped-sound](bug-fast-card-sends-chopped-sound.md) | A card that ran too fast, or freewheeled, was sent as chopped sound under PROTECTED |
+| [bug-feed-restart-taken-for-a-replay](bug-feed-restart-taken-for-a-replay.md) | A feed that began again with the same numbers and new sound was silent for up to 6 s |
+| [bug-feed-takes-a-timers-sawtooth-for-drift](bug-feed-takes-a-timers-sawtooth-for-drift.md) | A feed from a sender on a timer ran away in pitch and delay |
+| [bug-feed-that-slows-plays-on](bug-feed-that-slows-plays-on.md) | A feed whose sender dropped to 44.1 kHz played on, 8.8% sharp |
+| [bug-feed-wants-exact-timestamps](bug-feed-wants-exact-timestamps.md) | A feed from ffmpeg lost a quarter of its sound, if ffmpeg played a Matroska file |
+| [bug-foreign-stream-on-the-control-port](bug-foreign-stream-on-the-control-port.md) | A foreign stream on port 5320 was accepted, and never played |
+| [bug-gaps-that-the-standby-played](bug-gaps-that-the-standby-played.md) | A first lane reported gaps that its standby had played |
+| [bug-guest-led-a-stock-election](bug-guest-led-a-stock-election.md) | In a plant with keys, a guest at a wall socket led a stock election |
+| [bug-half-done-restore-became-refused](bug-half-done-restore-became-refused.md) | A half-done restore became refused |
+| [bug-hold-overflowed-the-ring](bug-hold-overflowed-the-ring.md) | A stall of control across a cue overflowed the ring |
+| [bug-hung-disk-raised-no-alarm](bug-hung-disk-raised-no-alarm.md) | A disk that hung stopped a rack's changes, with no alarm |
+| [bug-jitter-stops-a-trunks-repairs](bug-jitter-stops-a-trunks-repairs.md) | Jitter or random loss stopped a trunk's repairs |
+| [bug-keep-cut-the-other-sides-scenes](bug-keep-cut-the-other-sides-scenes.md) | `show keep` cut the other side's scenes unasked |
+| [bug-key-change-held-up-a-mute](bug-key-change-held-up-a-mute.md) | A change of keys on a slow disk held up a mute |
+| [bug-keys-were-retired-without-an-unheard-switch](bug-keys-were-retired-without-an-unheard-switch.md) | Keys were retired without a switch that this run of the controller had not heard |
+| [bug-late-card-said-to-be-gone](bug-late-card-said-to-be-gone.md) | `status` said that a stream was not being sent when its card was only late |
+| [bug-late-desk-never-fails-over](bug-late-desk-never-fails-over.md) | A late desk dropped out again and again, and never failed over |
+| [bug-late-request-altered-a-proved-cue](bug-late-request-altered-a-proved-cue.md) | A late lock or apply altered an armed change that was then acknowledged |
+| [bug-late-retry-and-receipts-that-said-too-little](bug-late-retry-and-receipts-that-said-too-little.md) | A late retry undid an apply, or gave way to the save of any scene |
+| [bug-later-foreign-group-stopped-a-restore](bug-later-foreign-group-stopped-a-restore.md) | A later foreign route stopped a restore |
+| [bug-leg-with-no-grandmaster](bug-leg-with-no-grandmaster.md) | A leg that heard no grandmaster raised no alarm |
+| [bug-lost-store-accepted-a-retired-key](bug-lost-store-accepted-a-retired-key.md) | A controller that had lost its store accepted a retired key until a box told it otherwise |
+| [bug-manual-understates-a-feeds-gap](bug-manual-understates-a-feeds-gap.md) | The manual understated the gap that a feed's lost packet leaves |
+| [bug-mute-judged-at-hand-over](bug-mute-judged-at-hand-over.md) | A mute for want of a lock silenced the wrong samples, and a take |
+| [bug-mute-moved-under-a-finger](bug-mute-moved-under-a-finger.md) | On a phone, a tap for a gain muted the output |
+| [bug-named-delay-was-not-set](bug-named-delay-was-not-set.md) | A delay that a file named was not set, if it was the device's |
+| [bug-nmos-activation-outlived-a-reset](bug-nmos-activation-outlived-a-reset.md) | A scheduled NMOS activation fired after `show reset` |
+| [bug-off-rate-card-late-by-its-buffer](bug-off-rate-card-late-by-its-buffer.md) | A card that was 0.8% slow played 17 samples late |
+| [bug-one-rack-set-the-controllers-time](bug-one-rack-set-the-controllers-time.md) | One rack on a provisional time set the controller's time |
+| [bug-previewed-extract-wrote-the-show](bug-previewed-extract-wrote-the-show.md) | A preview wrote over the show file |
+| [bug-recall-beside-a-lock-saved-the-old-route](bug-recall-beside-a-lock-saved-the-old-route.md) | A recall beside a lock left the old route in the table |
+| [bug-recall-undid-a-partial-revert](bug-recall-undid-a-partial-revert.md) | A recall undid a revert of part of a route |
+| [bug-removed-backup-played-on-under-a-swap](bug-removed-backup-played-on-under-a-swap.md) | A backup source played on after its removal was acknowledged |
+| [bug-repeated-restore-was-acknowledged-early](bug-repeated-restore-was-acknowledged-early.md) | A repeated restore was acknowledged before its show was saved |
+| [bug-reset-left-a-scene-active](bug-reset-left-a-scene-active.md) | OSC named a scene whose recall a reset had ended |
+| [bug-restore-forgot-a-named-delay](bug-restore-forgot-a-named-delay.md) | A restore forgot that the crew had named a delay |
+| [bug-restore-left-a-feed-on-the-later-sender](bug-restore-left-a-feed-on-the-later-sender.md) | A restore left a feed on a later sender |
+| [bug-restore-lifted-a-mute-given-while-it-was-read](bug-restore-lifted-a-mute-given-while-it-was-read.md) | A restore lifted a mute that was given while its file was read |
+| [bug-restore-muted-and-was-refused](bug-restore-muted-and-was-refused.md) | A restore muted the PA, and was then refused |
+| [bug-restore-stopped-at-a-cut-cable](bug-restore-stopped-at-a-cut-cable.md) | With one cable cut, a restore silenced the PA |
+| [bug-restore-unmuted-for-a-sender-that-was-off](bug-restore-unmuted-for-a-sender-that-was-off.md) | A sender that missed a restore played the later file at the saved level |
+| [bug-restore-was-refused-for-routes-that-it-removes](bug-restore-was-refused-for-routes-that-it-removes.md) | A restore was refused for routes that it would remove |
+| [bug-retry-ran-again-on-a-rack-added-again](bug-retry-ran-again-on-a-rack-added-again.md) | A retry ran again on a rack that had been removed and added again |
+| [bug-revoked-token-came-back](bug-revoked-token-came-back.md) | A revoked token came back with a machine's folder, and a deleted or broken file revoked too little |
+| [bug-scene-timed-by-a-time-that-had-gone-back](bug-scene-timed-by-a-time-that-had-gone-back.md) | A controller timed scenes by the old time after show time went back |
+| [bug-second-sync-after-a-step](bug-second-sync-after-a-step.md) | A node said locked past the first Sync after a grandmaster stepped |
+| [bug-sheet-patched-another-foreign-stream](bug-sheet-patched-another-foreign-stream.md) | An exported sheet patched another foreign stream of the same name |
+| [bug-sheet-was-refused-beside-a-feed](bug-sheet-was-refused-beside-a-feed.md) | An exported sheet was refused beside a feed |
+| [bug-sheets-retry-dropped-may-have-ended](bug-sheets-retry-dropped-may-have-ended.md) | A sheet's retry undid a later label |
+| [bug-slips-taken-for-a-slow-feed](bug-slips-taken-for-a-slow-feed.md) | A few slips silenced a feed for seconds |
+| [bug-spare-played-a-stranger-on-a-feed](bug-spare-played-a-stranger-on-a-feed.md) | A spare played a stranger on a feed, or knew the sender only on a cut leg |
+| [bug-split-just-after-a-reset](bug-split-just-after-a-reset.md) | Both halves locked in a split that came just after a reset |
+| [bug-stall-blamed-on-the-networks](bug-stall-blamed-on-the-networks.md) | A rack's own stall was blamed on the networks |
+| [bug-stall-moves-a-change](bug-stall-moves-a-change.md) | A short stall moved a change of latency, or a scene |
+| [bug-stall-starts-a-failover](bug-stall-starts-a-failover.md) | A paused rack failed over from a healthy desk |
+| [bug-standby-drops-a-shorter-delay](bug-standby-drops-a-shorter-delay.md) | A standby dropped a route whose delay got shorter |
+| [bug-starved-lock-recorded-late](bug-starved-lock-recorded-late.md) | A starved device's lock ended late in its records |
+| [bug-stream-with-no-port-sent-as-silence](bug-stream-with-no-port-sent-as-silence.md) | A stream that had no port yet was sent as silence, so a swap to it was acknowledged |
+| [bug-switches-never-found-a-controller-on-a-device](bug-switches-never-found-a-controller-on-a-device.md) | A change of keys took the time from a plant whose controller ran on a device |
+| [bug-the-console-called-a-pending-mute-muted](bug-the-console-called-a-pending-mute-muted.md) | The console said "muted" of a rack that was playing |
+| [bug-ticket-outlived-the-log](bug-ticket-outlived-the-log.md) | A copy of a request ran again under a ticket that had outlived the log |
+| [bug-timer-stood-in-for-the-keepers](bug-timer-stood-in-for-the-keepers.md) | An old store ran an edit that another had refused, once 1.2 s had passed |
+| [bug-tone-under-a-held-mute](bug-tone-under-a-held-mute.md) | A tone was acknowledged and not heard |
+| [bug-trunk-drops-its-carrier-within-the-latency](bug-trunk-drops-its-carrier-within-the-latency.md) | A stall of just over a second lost sound, whatever the latency |
+| [bug-trunk-repairs-feed-themselves](bug-trunk-repairs-feed-themselves.md) | One glitch of a narrow line started an endless storm of repairs |
+| [bug-two-boxes-take-an-empty-seat](bug-two-boxes-take-an-empty-seat.md) | Two boxes with one name could both vote |
+| [bug-unmute-under-a-swap-sounded-the-old-source](bug-unmute-under-a-swap-sounded-the-old-source.md) | An unmute sounded the old source while a swap waited |
+| [bug-waking-lane-loses-sound](bug-waking-lane-loses-sound.md) | A lane that woke from a long stall lost what its standby had |
+| [bug-word-clock-trusted-at-96-khz](bug-word-clock-trusted-at-96-khz.md) | `--word-clock` on a 96 kHz card put it half a period out of step |
