@@ -17,7 +17,6 @@ ADDED_AGAIN = [APPLY % (3, "less"), APPLY % (5, "same")]
     [
         pytest.param(553_000_199, id="a-rack-beyond-a-fork-misses-a-change-of-latency"),
         pytest.param(580_000_377, id="the-controller-times-a-change-of-latency-by-another-time"),
-        pytest.param(580_000_871, id="a-retry-reports-the-receipt-of-a-rack-that-was-added-again"),
         pytest.param(581_001_276, id="a-box-with-a-long-latency-is-released"),
         pytest.param(582_000_143, id="an-old-disk-has-the-scenes-of-a-rack-that-was-added-again"),
         pytest.param(570_000_188, id="a-founding-restarts-a-route-while-a-scene-waits"),

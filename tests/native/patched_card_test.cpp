@@ -226,7 +226,8 @@ TEST(ScatteredRoutes, HaveGapsOnlyOnTheOutputsThatTheCardLacksOrHasTakenAlready)
   desk.run_for(31ms);
   desk.receiver().patch({}, desk.sample());
   desk.run_for(100ms);
-  EXPECT_EQ(std::vector(desk.gaps.begin(), desk.gaps.begin() + 4), (std::vector<std::int64_t>{0, 20, 31, 0}));
+  EXPECT_EQ(std::vector(desk.gaps.begin(), desk.gaps.begin() + 4), (std::vector<std::int64_t>{0, 20, 35, 0}));
+  EXPECT_EQ(desk.played[0].size() - desk.played[2].size(), 35 * kPeriod) << "four were in the ring, and were skipped";
 }
 
 TEST(ScatteredRoutes, AreSparedEachPacketThatIsTooLateForThemAllAndReportItAsAGap) {
@@ -243,7 +244,7 @@ TEST(ScatteredRoutes, AreSparedEachPacketThatIsTooLateForThemAllAndReportItAsAGa
   EXPECT_EQ(desk.blocks_offered, 30);
   desk.receiver().patch({}, desk.sample());
   desk.run_for(100ms);
-  EXPECT_EQ(std::vector(desk.gaps.begin(), desk.gaps.begin() + 4), (std::vector<std::int64_t>{31, 31, 31, 31}));
+  EXPECT_EQ(std::vector(desk.gaps.begin(), desk.gaps.begin() + 4), (std::vector<std::int64_t>{35, 35, 35, 35}));
 }
 
 }  // namespace

@@ -1,0 +1,22 @@
+# Tests and checker rules that changed with the first fixes of 0.2.1
+
+Each verdict is by a model that did not write the change, and by reading, unless the row says that nobody checked.
+
+| Change | Verdict |
+|---|---|
+| The tables' tests of removed streams, partial reverts and unmutes under a swap | As strict, or stricter. They had demanded the bugs |
+| The checker excused any quieter level after a restart in mid-swap | Looser. It was narrowed again, with two planted faults |
+| The checker's `end_of_lost_mute` no longer ends at a restart | Looser: it excuses only silence, but also for refused mutes and emptied disks. Not yet narrowed |
+| `MuteOrder` | Too lenient: all ages are exact, no rack restarts, and any `superseded` unmute is excused |
+| The tests of a restore's mute step, and the case of a half-done restore | Their replacements are as strict |
+| The checker's `is_born_again` | Looser: it excused any stream without card inputs |
+| The fuzzer of exports compares an export with an export | Weaker: it misses keys that both omit |
+| The manual's sum for a feed's lost packet | The manual was wrong, and both builds give 3.0 ms |
+| Two `ScatteredRoutes` tests want 35 gaps for 31 | They had pinned the unreported loss at a change of delay. One now counts what was played too. Nobody checked |
+| The test of a failover that waits for a thaw now plants that failover | Nobody checked |
+| Night 580000871 moved from the checker's false alarms to the expected failures | Nobody checked. See below |
+
+## Night 580000871
+
+It held on 0.2.0, and now loses 51 packets, which it reports. A rack starts on an empty disk, and takes the show's newest version 0.3 s after hearing of it, behind eight cues and their commits. Until then its route has a stream's earlier identity.
+That is the open bug of a starting rack that waits behind recalls, which moved timing now brings into this night. No fix was tried. The false alarm that the night guarded against would be `wrong keep`, which its expected failure does not accept.
