@@ -280,8 +280,10 @@ Verdict check_out_of_reach(const ApplyFacts& facts, const ApplyCase& asked) {
   const ApplyShow& apply = apply_of(asked);
   if (apply.kind == ApplyShow::Kind::reset || !facts.may_have_rival) return {};
   const auto loss = possible_loss(facts.show.plant, asked.next.plant, apply.may_remove, [&](const Plant::Device& it) {
-    return !facts.mirrors.at(it.uid).link().reachable(facts.now) && !covers(apply.switched_off, it.name) &&
-           same_in(asked.next.plant, it) != nullptr;
+    const Mirror& mirror = facts.mirrors.at(it.uid);
+    // One that comes back from another leader is in reach before its table has been read again.
+    const bool is_known = mirror.link().reachable(facts.now) && mirror.is_live();
+    return !is_known && !covers(apply.switched_off, it.name) && same_in(asked.next.plant, it) != nullptr;
   });
   if (!loss) return {};
   return must_wait(fmt::format("{} cannot be heard, and another controller may have given it routes {}; restore "
