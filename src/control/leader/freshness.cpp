@@ -45,9 +45,8 @@ std::vector<const Mirror*> Freshness::those_that_may_have_more() const {
 
 // ---- Other leaders
 
-void Freshness::note_cut_off(bool may_have_rival, bool hears_keepers, LocalTime now) {
+void Freshness::note_cut_off(bool may_have_rival, bool is_cut_off, LocalTime now) {
   may_have_rival_ = may_have_rival;
-  const bool is_cut_off = may_have_rival && !hears_keepers;
   std::erase_if(beyond_a_split_, [this](Uid uid) {
     return !mirrors_.at(uid).may_have_changed_leader() || mirrors_.at(uid).device().removed;
   });

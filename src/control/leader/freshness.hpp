@@ -36,7 +36,7 @@ class Freshness {
   // ---- Other leaders
 
   /// This leader is cut off while it does not hear most keepers, in a plant that another controller could lead.
-  void note_cut_off(bool may_have_rival, bool hears_keepers, LocalTime now);
+  void note_cut_off(bool may_have_rival, bool is_cut_off, LocalTime now);
   /// The leader is cut off too from then until it hears the receivers that are silent meanwhile.
   void note_lost_rival(LocalTime now);
   /// Whether a controller with another store is running, or has just fallen silent.

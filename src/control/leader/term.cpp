@@ -122,8 +122,9 @@ LocalTime Term::run(bool may_lead, bool may_have_rival, LocalTime now) {
   if (std::exchange(is_changing_version_, show_.is_changing_version()) != show_.is_changing_version())
     version_due_ = now + receivers_.plant().lead_of_version(0ns);
   if (now < version_due_) next = std::min(next, version_due_);
-  receivers_.freshness().note_cut_off(may_have_rival, may_lead && show_.is_attached() && !show_.has_unheard_rival(now),
-                                      now);
+  // Counting the keepers is costly in a large plant, so only a leader that may have a rival does it.
+  const bool is_cut_off = may_have_rival && !(may_lead && show_.is_attached() && !show_.has_unheard_rival(now));
+  receivers_.freshness().note_cut_off(may_have_rival, is_cut_off, now);
   receivers_.version().note_first_night(show_.is_first_night());
   receivers_.links().keep_room_of([this] { return std::as_const(show_).applies().leaving(); });
   if (receivers_.freshness().knows_store_is_old() && !std::exchange(has_old_store_, true)) {
