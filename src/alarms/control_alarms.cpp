@@ -18,6 +18,35 @@ struct Wording {
   const char* advice;
 };
 
+/// The troubles of a box's own disk, card and files.
+Wording wording_of_hardware(Kind kind) {
+  switch (kind) {
+    case Kind::recording:
+      return {"recording", Cause::disk, "The take has ended early at {}",
+              "Its outputs play on, and what was recorded is kept.",
+              "Make room in its --record folder, and run `corvane record start`."};
+    case Kind::take_loss:
+      return {"take", Cause::disk, "A take may lack sound at {}", "Its outputs play on, and it records what it can.",
+              "Check that machine and its disk. The next `corvane record start` clears this."};
+    case Kind::card:
+      return {
+          "", Cause::card, "The sound card of {} does not keep time", "What it misses is reported as gaps.",
+          "Check its word clock and sample rate. If it is only late, give it a longer period or a quieter machine."};
+    case Kind::input:
+      return {"", Cause::input, "A stream's source cannot be read by {}", "That stream is not being sent.",
+              "Put a missing file beside that machine's show file, or apply a show without it. Check that its sound "
+              "card is running, and has the stream's inputs."};
+    case Kind::keeper:
+      return {"keeper", Cause::disk, "No disk was given to {}, which should keep the show",
+              "Changes of the show rest on the other keepers alone.",
+              "Start it with --disk, or write `keeper = false` for it and apply the show."};
+    default:
+      break;
+  }
+  return {"", Cause::disk, "Trouble with the disk of {}",
+          "The show plays on, but changes may not be acknowledged or kept there.", "Check the disk."};
+}
+
 Wording wording_of(Kind kind) {
   constexpr auto kUnmanaged = "The sender can be neither seen nor patched.";
   constexpr auto kUpgrade = "The two ends run builds that are too far apart. Upgrade the older one.";
@@ -62,36 +91,21 @@ Wording wording_of(Kind kind) {
       return {"removed", Cause::node_lost, "A removed receiver may be playing on",
               "It has not heard of its removal, so that stays pending.",
               "Restore contact with it. If it is off, run `corvane show apply FILE --switched-off NAME`."};
-    case Kind::recording:
-      return {"recording", Cause::disk, "The take has ended early at {}",
-              "Its outputs play on, and what was recorded is kept.",
-              "Make room in its --record folder, and run `corvane record start`."};
-    case Kind::take_loss:
-      return {"take", Cause::disk, "A take may lack sound at {}", "Its outputs play on, and it records what it can.",
-              "Check that machine and its disk. The next `corvane record start` clears this."};
-    case Kind::card:
-      return {
-          "", Cause::card, "The sound card of {} does not keep time", "What it misses is reported as gaps.",
-          "Check its word clock and sample rate. If it is only late, give it a longer period or a quieter machine."};
-    case Kind::input:
-      return {"", Cause::input, "A stream's source cannot be read by {}", "That stream is not being sent.",
-              "Put a missing file beside that machine's show file, or apply a show without it. Check that its sound "
-              "card is running, and has the stream's inputs."};
     case Kind::fork:
       return {
           "", Cause::fork, "The show has forked: another version is run by {}",
           "Those nodes play on, and cannot be patched.",
           "Switch on every node that is off. If this stays, run `corvane show keep`: it keeps the side that most boxes "
           "run, or with --side NODE that node's, and exports the other."};
+    case Kind::recording:
+    case Kind::take_loss:
+    case Kind::card:
+    case Kind::input:
     case Kind::keeper:
-      return {"keeper", Cause::disk, "No disk was given to {}, which should keep the show",
-              "Changes of the show rest on the other keepers alone.",
-              "Start it with --disk, or write `keeper = false` for it and apply the show."};
     case Kind::disk:
       break;
   }
-  return {"", Cause::disk, "Trouble with the disk of {}",
-          "The show plays on, but changes may not be acknowledged or kept there.", "Check the disk."};
+  return wording_of_hardware(kind);
 }
 
 Alarm alarm_of(const show::Show& show, const std::vector<FailedActivation>& failed) {
