@@ -107,14 +107,21 @@ void for_each_edit(const CheckContext& context, NodeId cables, std::int64_t outp
   }
 }
 
-/// A mute that no table has taken lasts until an unmute. `given_up` is when its leader last spoke of it.
+/// A mute that no table has taken lasts until an unmute, or a start on an empty disk.
+/// `given_up` is when its leader last spoke of it.
 TrueTime end_of_lost_mute(const CheckContext& context, NodeId cables, std::int64_t output, TrueTime given_up) {
   TrueTime unmuted = TrueTime::never();
   for_each_edit(context, cables, output, Setting::mute, [&](const Request& request, const Adjusted& edit) {
     if (edit.value == 0)
       unmuted = std::min(unmuted, when_stepped(context, cables, request, control::TableCause::took, given_up));
   });
-  return unmuted == TrueTime::never() ? unmuted : first_clear(out_of_touch(context, cables), unmuted, kLostMute);
+  if (unmuted != TrueTime::never()) unmuted = first_clear(out_of_touch(context, cables), unmuted, kLostMute);
+  // Its leader may have lived on for a while, and sent it to the next life too.
+  const TrueTime last_sent = first_clear(out_of_touch(context, cables), given_up, kCatchingUp + kLostMute);
+  for (const auto& [started, disk] : context.history.node(cables).disks) {
+    if (disk == show::DiskState::empty && started > last_sent) return std::min(unmuted, started);
+  }
+  return unmuted;
 }
 
 /// Whether the output surely had the very source that a restore gives it, or surely had none and gets none.

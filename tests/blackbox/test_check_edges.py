@@ -166,14 +166,14 @@ def test_a_blank_box_may_not_play_its_versions_file_while_a_copy_of_its_table_su
     assert_caught(forged, UNASKED)
 
 
-@pytest.mark.parametrize("restarts", [False, True])
-def test_a_mute_that_no_table_took_ends_with_a_restart(tmp_path, restarts):
-    forged = night(tmp_path, mute(3, "true"), *[off(10, 0.5, "amp")] * restarts)
+@pytest.mark.parametrize("disk", [None, "kept", "empty"])
+def test_a_mute_that_no_table_took_ends_with_its_racks_disk(tmp_path, disk):
+    forged = night(tmp_path, mute(3, "true"), *[off(10, 0.5, "amp", f', disk = "{disk}"')] * bool(disk))
     end_as(forged, id_at(forged, 3), "superseded")
     settle_nowhere(forged, 3)
     for step in forged.find("amp", "table-step", 3, 4):
         step[2], step[4] = "other", 0
-    assert ("was muted, unlike its table" in forged.check().stdout) == restarts
+    assert ("was muted, unlike its table" in forged.check().stdout) == (disk == "empty")
 
 
 @pytest.mark.parametrize("requests", [
