@@ -175,8 +175,13 @@ int ppoll(pollfd* watched, nfds_t count, const timespec* timeout, const sigset_t
 
 // On the real clock, ptp4l would give up on a master whose Announces come slowly only because the host is busy.
 int timerfd_settime(int timer, int flags, const itimerspec* value, itimerspec* old) noexcept {
-  if (!is_ptp4l()) return static_cast<int>(syscall(SYS_timerfd_settime, timer, flags, value, old));
   const Nanoseconds span = from_timespec(value->it_value);
+  if (!is_ptp4l()) {
+    // Asio sets a timer again until the fake clock has reached it, and that clock stands still while a thread runs.
+    const bool is_short = (flags & TFD_TIMER_ABSTIME) == 0 && span > 0 && span < kMillisecond;
+    const itimerspec real{value->it_interval, is_short ? to_timespec(kMillisecond) : value->it_value};
+    return static_cast<int>(syscall(SYS_timerfd_settime, timer, flags, &real, old));
+  }
   timers.at(timer) = span == 0 ? 0 : span + (flags & TFD_TIMER_ABSTIME ? shared().booted : shared().now).load();
   return 0;
 }
