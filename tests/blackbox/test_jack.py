@@ -411,7 +411,8 @@ def test_a_server_that_freewheels_is_silenced_and_named(hall, jackd):
         return all(part in status for part in parts)
 
     assert hall.run("jack_freewheel", "y").returncode == 0
-    amp.await_that(lambda: says("1 failing", "sound card of box", "freewheeling"))
+    amp.await_that(lambda: says("1 failing", "sound card of box"))
+    assert "freewheeling" in machines["control"].run(CORVANE, "status", "--json").stdout
     assert hall.run("jack_freewheel", "n").returncode == 0
     amp.await_that(lambda: says("0 failing"))
 

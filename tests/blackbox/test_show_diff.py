@@ -7,11 +7,12 @@ from test_console_handling import delays
 
 
 @pytest.mark.rig
-@pytest.mark.parametrize("written, played", [(0, 240), (96, 96)])
+@pytest.mark.parametrize("written, played", [(None, 240), (0, 0), (96, 96)])
 def test_a_diff_lists_the_crews_delay_that_a_new_route_will_keep(api, written, played):
     assert api.patch(add("keys", "wedge", delay_samples=240)).status == 200
     assert api.patch(remove("wedge")).status == 200
-    later = SHOW.replace("route = [", f'route = [{{ stream = "main", to = "wedge", delay_samples = {written} }}, ')
+    delay = "" if written is None else f", delay_samples = {written}"
+    later = SHOW.replace("route = [", f'route = [{{ stream = "main", to = "wedge"{delay} }}, ')
     left = api.send("POST", "/show/diff", {"text": later}).json["live_differences"]
     assert api.send("PUT", "/show?wait_ms=20000", {"text": later}).status == 200
     assert delays(api) == {1: played, 2: played}
