@@ -268,3 +268,4 @@ Each bug has a page in [bugs/](bugs/README.md). [detailed-rules/](detailed-rules
 | [timers-and-rounded-timestamps](timers-and-rounded-timestamps.md) | Feeds from senders that wake on a timer, or round their timestamps. |
 | [what-is-heard](what-is-heard.md) | Who decides what is heard. |
 | [what-outlives-a-disk](what-outlives-a-disk.md) | Facts that must outlive one disk: switches, retirements, tokens and feeds' senders. |
+| [test-changes-0.2.1](test-changes-0.2.1.md) | Tests and checker rules that changed with the first fixes of 0.2.1. |

@@ -6,14 +6,20 @@ Each verdict is by a model that did not write the change, and by reading, unless
 |---|---|
 | The tables' tests of removed streams, partial reverts and unmutes under a swap | As strict, or stricter. They had demanded the bugs |
 | The checker excused any quieter level after a restart in mid-swap | Looser. It was narrowed again, with two planted faults |
-| The checker's `end_of_lost_mute` no longer ends at a restart | Looser: it excuses only silence, but also for refused mutes and emptied disks. Not yet narrowed |
+| The checker's `end_of_lost_mute` no longer ends at a restart | Looser: it excuses only silence, but also for refused mutes. It ends again at an empty disk, which nobody checked |
 | `MuteOrder` | Too lenient: all ages are exact, no rack restarts, and any `superseded` unmute is excused |
 | The tests of a restore's mute step, and the case of a half-done restore | Their replacements are as strict |
-| The checker's `is_born_again` | Looser: it excused any stream without card inputs |
+| The checker's `is_born_again` | Looser: it excused any stream without card inputs. It has been narrowed since |
 | The fuzzer of exports compares an export with an export | Weaker: it misses keys that both omit |
 | The manual's sum for a feed's lost packet | The manual was wrong, and both builds give 3.0 ms |
 | Two `ScatteredRoutes` tests want 35 gaps for 31 | They had pinned the unreported loss at a change of delay. One now counts what was played too. Nobody checked |
 | The test of a failover that waits for a thaw now plants that failover | Nobody checked |
+| The checker's excuse for an outcome that is unknown, in `ack.cpp` | Too wide. Not yet narrowed |
+| `AStockMaster`, for Syncs that queue | Weaker than it need be |
+| Two `DeployedKeys` tests | Slightly weaker: neither tests a crash |
+| The test of a restore onto an empty plant follows the new steps | Nobody checked |
+| The diff's test of a crew's delay: a written 0 now sets 0, and only a route that names none keeps it | It had pinned the bug of exports that lose a delay. Nobody checked |
+| Night 581000488 left the expected failures | It passes by chance, and its cause is not mended |
 | Night 580000871 moved from the checker's false alarms to the expected failures | Nobody checked. See below |
 
 ## Night 580000871

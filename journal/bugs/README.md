@@ -924,3 +924,13 @@ The [known issues](../../docs/reference/known-issues.md) are those that are open
 | [bug-unmute-under-a-swap-sounded-the-old-source](bug-unmute-under-a-swap-sounded-the-old-source.md) | An unmute sounded the old source while a swap waited |
 | [bug-waking-lane-loses-sound](bug-waking-lane-loses-sound.md) | A lane that woke from a long stall lost what its standby had |
 | [bug-word-clock-trusted-at-96-khz](bug-word-clock-trusted-at-96-khz.md) | `--word-clock` on a 96 kHz card put it half a period out of step |
+| [bug-a-held-mute-was-saved-every-second](bug-a-held-mute-was-saved-every-second.md) | A held mute was saved every second, and outlasted its unmute |
+| [bug-a-mute-with-a-reused-id-stayed](bug-a-mute-with-a-reused-id-stayed.md) | A mute that was refused for its id stayed in force |
+| [bug-a-rack-never-heard-was-called-muted](bug-a-rack-never-heard-was-called-muted.md) | A rack that was never heard was called muted |
+| [bug-a-standbys-copy-of-a-mute-undid-an-unmute](bug-a-standbys-copy-of-a-mute-undid-an-unmute.md) | A stalled standby's copy of a mute undid an unmute |
+| [bug-an-old-copy-of-the-show-hid-a-rack](bug-an-old-copy-of-the-show-hid-a-rack.md) | An old copy of the show hid a rack from mutes |
+| [bug-fake-clock-stands-still-for-a-short-timer](bug-fake-clock-stands-still-for-a-short-timer.md) | A test on the fake clock hung, with a controller's thread spinning |
+| [bug-restore-left-no-room-for-a-returning-stream](bug-restore-left-no-room-for-a-returning-stream.md) | A restore passed its preview, and stopped half done for lack of room |
+| [bug-restore-switched-before-its-latency-was-refused](bug-restore-switched-before-its-latency-was-refused.md) | A restore switched routes, and was then refused for a rack that had just died |
+| [bug-restore-with-no-leader-lifted-a-later-mute](bug-restore-with-no-leader-lifted-a-later-mute.md) | A restore that began with no leader lifted a later mute |
+| [bug-same-file-resets-a-delay-after-an-upgrade](bug-same-file-resets-a-delay-after-an-upgrade.md) | After an upgrade, the same file resets the crew's delay |
