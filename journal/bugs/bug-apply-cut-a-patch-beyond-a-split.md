@@ -11,7 +11,10 @@ consent. The route fell silent when the halves met.
 named as switched off or the removal is allowed. The leader's own doubt of a rack is too little: with most keepers and no rival heard, it cannot tell
 a split from a rack that is off.
 
-**Test.** `ALeaderThatMayHaveARival.TakesNothingFromARackThatItHasLostWithoutTheCrewsWord`.
+Another independent test found that an apply which waited out the split still cut the patch: the rack was in reach before its table had been read. The
+apply now waits for the table too. A keep does not, since a rack on a fork's other side is never read.
+
+**Test.** `ALeaderThatMayHaveARival.TakesNothingFromARackThatItHasLostWithoutTheCrewsWord`. The wait for the table has no test of its own yet.
 
 **Cost.** A rack that the file takes out is still judged by its mirror.
 With a dead rack, such an apply needs `--switched-off`. Before, it needed consent only after a restart of the controller.

@@ -281,8 +281,10 @@ Verdict check_out_of_reach(const ApplyFacts& facts, const ApplyCase& asked) {
   if (apply.kind == ApplyShow::Kind::reset || !facts.may_have_rival) return {};
   const auto loss = possible_loss(facts.show.plant, asked.next.plant, apply.may_remove, [&](const Plant::Device& it) {
     const Mirror& mirror = facts.mirrors.at(it.uid);
-    // One that comes back from another leader is in reach before its table has been read again.
-    const bool is_known = mirror.link().reachable(facts.now) && mirror.is_live();
+    // One that comes back from another leader is in reach before its table has been read again. One on the other
+    // side of a fork is never read, and a keep is judged by its copy of the show.
+    const bool is_known =
+        mirror.link().reachable(facts.now) && (mirror.is_live() || apply.kind == ApplyShow::Kind::keep);
     return !is_known && !covers(apply.switched_off, it.name) && same_in(asked.next.plant, it) != nullptr;
   });
   if (!loss) return {};
