@@ -19,7 +19,7 @@ Each verdict is by a model that did not write the change, and by reading, unless
 | Two `DeployedKeys` tests | Slightly weaker: neither tests a crash |
 | The test of a restore onto an empty plant follows the new steps | Nobody checked |
 | The diff's test of a crew's delay: a written 0 now sets 0, and only a route that names none keeps it | It had pinned the bug of exports that lose a delay. Nobody checked |
-| Night 581000488 left the expected failures | It passes by chance, and its cause is not mended |
+| Nights 581000488 and 9300021 left the expected failures | The first passes by chance, and its cause is not mended. The second holds again, and nobody traced why |
 | Night 580000871 moved from the checker's false alarms to the expected failures | Nobody checked. See below |
 
 ## Night 580000871
