@@ -4,7 +4,6 @@ import ctypes
 import os
 import socket
 import stat
-import time
 from pathlib import Path
 
 import pytest
@@ -31,13 +30,24 @@ def hang_up(process):
     os.close(handle)
 
 
+def gaps_after_playing(plant, packets):
+    """The array's count of gaps, once it has played so many more packets."""
+    goal = plant.route_to("array")["played"] + packets
+    CONTENT.wait_for(lambda: plant.route_to("array")["played"] >= goal, PATIENCE_S)
+    return plant.route_to("array")["gaps"]
+
+
 def test_packets_that_a_node_loses_by_unplugging_itself_are_owed(tmp_path):
     night = 'duration = "1h"\nevent = [{ at = "0s", do = "cut", link = "array.blue", traffic = "media" }]'
     files = as_file(SHOW, tmp_path / "show.toml"), as_file(night, tmp_path / "night.toml")
     with installed_plant("rehearse", *files, "--out", tmp_path / "out") as plant:
         wait_until_it_plays(plant, "array")
-        time.sleep(3)  # until the first power-up excuses nothing
-        hang_up(plant.node("array")["process"])
-        CONTENT.wait_for(lambda: plant.harmed("array"), PATIENCE_S)
+        # A sender that gets show time after its receiver leaves a gap, which the first power-up excuses.
+        excused = gaps_after_playing(plant, 3000)
+        lost = 0
+        for _ in range(10):  # it may plug in again between two packets
+            hang_up(plant.node("array")["process"])
+            if lost := gaps_after_playing(plant, CONTENT.latency_ms + 1000) - excused:
+                break
         report = plant.interrupt_and_check(tmp_path / "out").report
-    assert report["avoidable_gaps"] > 0 and report["promises"]["play"] == "broken"
+    assert report["avoidable_gaps"] >= lost > 0 and report["promises"]["play"] == "broken"

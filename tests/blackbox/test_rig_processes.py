@@ -129,9 +129,10 @@ def test_on_the_wall_clock_a_stop_that_the_latency_has_room_for_costs_nothing(tm
 def test_on_the_wall_clock_a_longer_stop_breaks_play_and_the_verdict_says_what_to_do(tmp_path):
     with running("up", CLUB, "--out", tmp_path / "out", rig=ON_THE_WALL_CLOCK) as plant:
         eventually(plant.is_playing, seconds=120)
+        at_the_start = sum(route["gaps"] for route in plant.harmed())
         os.killpg(plant.launcher.pid, signal.SIGSTOP)
         time.sleep(0.15)
         os.killpg(plant.launcher.pid, signal.SIGCONT)
-        eventually(plant.harmed, seconds=120)
+        eventually(lambda: sum(route["gaps"] for route in plant.harmed()) > at_the_start, seconds=120)
         code, verdict = plant.interrupt()
     assert code == 1 and re.search("play +BROKEN", verdict) and "raise --latency-ms" in verdict, verdict
