@@ -1,4 +1,4 @@
-// Looks after the hosts' control threads, for which a rack has cores of its own. See journal/overload.md.
+// Looks after the hosts' pinned threads, which on a rack the kernel would move. See journal/one-slow-core.md.
 #pragma once
 
 #include <thread>
@@ -7,7 +7,8 @@
 
 namespace corvane::installed {
 
-/// A control thread that its core's lanes have starved takes its turn among them, before its clock's lock can lapse.
+/// The hosts of a core that is taken or full run on the other cores for a while. A control thread that is starved all
+/// the same takes its turn among the lanes, before its clock's lock can lapse.
 class HostThreads {
  public:
   /// Does nothing unless the plan pins the hosts. The plant outlives it.
@@ -18,14 +19,18 @@ class HostThreads {
     NodeId node = 0;
     int process = 0;  ///< of the life that the rest is about
     bool is_raised = false;
+    bool is_away = false;
   };
 
+  void try_core(const std::stop_token& stop, os::Core core);
   void run(const std::stop_token& stop);
+  void place(Host& host, bool is_away) const;
   void watch_control(Host& host, TrueTime now) const;
 
   const NativePlant& plant_;
   std::vector<Host> hosts_;
-  std::jthread thread_;
+  std::map<os::Core, std::atomic<TrueTime>> tried_;  ///< when each core last had time for a control thread
+  std::vector<std::jthread> threads_;
 };
 
 }  // namespace corvane::installed

@@ -56,7 +56,7 @@ class ChannelProbe final : public native::Probe {
     const os::Priority own = thread == 2 && !header_.standby.empty() ? header_.standby_priority : header_.priority;
     header_.real_time = os::set_priority(gives_way ? kControlPriority : own);
     if (!header_.standby.empty() || thread == 0) (thread == 2 ? header_.standby : header_.cores).enter();
-    if (gives_way) header_.control = gettid();
+    if (thread == 0) header_.control = gettid();
   }
 
   void before_turn(platform::Panel& panel) override {

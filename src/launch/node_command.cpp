@@ -283,7 +283,7 @@ void declare_native(CLI::App& options, Arguments& arguments) {
     options
         .add_option(
             "--lanes", world.lanes,
-            "Threads that carry media. The default is 2 where there are two cores and the latency is under 30 ms")
+            "Threads that carry media. The default is 2 where there are two cores")
         ->check(CLI::Range(1, 2));
     options.add_option("--disk", world.disk,
                        "A file for its settings and routes. Without one, no change is acknowledged");

@@ -12,8 +12,8 @@ namespace corvane::native {
 
 using StopCheck = std::function<bool()>;
 
-/// A second lane rides out a core that is taken away for some tens of milliseconds. A long latency does that by itself.
-std::size_t default_lanes(Duration shortest_latency);
+/// A second lane rides out a core that is slow or taken away, which may last longer than any latency.
+std::size_t default_lanes();
 
 /// Runs one or two lanes, and `run_control` beside them, until `stop` says so. The calling thread carries the first
 /// lane, since that is the thread that a service gives its priority and its core.

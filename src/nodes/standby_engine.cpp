@@ -14,13 +14,16 @@ using platform::kOverdue;
 /// Work that follows within this belongs to the same takeover.
 constexpr Duration kSameTakeover = 50ms;
 
+/// It sends all that is overdue at once, and a longer burst could overflow a switch.
+constexpr Duration kLongestInterval = 6ms;
+
 }  // namespace
 
 /// At 4 ms, a packet and the skew window leave 1 ms: this interval, and kOverdue.
 Duration StandbyEngine::interval() const {
   Duration latency = latency_.get();
   if (!streams_.get().empty()) latency = std::min(latency, streams_.get().front().sending.sender.latencies().shortest);
-  return std::max<Duration>(latency / 5, kOverdue);
+  return std::clamp<Duration>(latency / 5, kOverdue, kLongestInterval);
 }
 
 void StandbyEngine::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
