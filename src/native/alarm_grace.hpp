@@ -16,15 +16,17 @@ class AlarmGrace {
   /// A turn has ended so long after it was to begin.
   void note(Duration late, Duration latency) {
     most_ = std::max(latency / 10, kLeast);
+    least_ = std::max(most_ / 2 - kLeast, kLeast);
     peak_ = std::max(std::min(late, most_), peak_ - peak_ / kTurnsToForget);
   }
 
-  Duration get() const { return std::min(kLeast + peak_, most_); }
+  Duration get() const { return std::min(least_ + peak_, most_); }
 
  private:
   static constexpr int kTurnsToForget = 64;
 
   Duration peak_{};
+  Duration least_ = kLeast;
   Duration most_ = kLeast;
 };
 

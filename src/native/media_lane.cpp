@@ -218,9 +218,11 @@ void MediaLane::stand_by() {
   move_to(machine_now());
   turn_due_ = std::min(turn_due_, now() + kLongestSleep);
   if (now() >= turn_due_ || (next_alarm() <= witness_.now() && is_first_lane_overdue())) {
+    // A first lane that has set its alarm again has caught up, so this turn reads the last that it may have lost.
+    const bool is_last = is_covering_ && next_alarm() > witness_.now();
     take_turn(true);
     look_interval_ = std::min(due_ - now(), kLongestSleep);
-    is_covering_ = task_->is_covering();
+    is_covering_ = task_->is_covering() && (look_interval_ <= 0ns || !is_last);
     turn_due_ = look_interval_ > 0ns && !is_covering_ && !is_held_ ? now() + kLongestSleep : now();
     return;
   }

@@ -1,6 +1,7 @@
 """On memory ports a switch wakes the standby lane. A first lane that stalls must cost no sample while a switch fails too."""
 
 import contextlib
+import os
 import signal
 
 import pytest
@@ -11,13 +12,13 @@ from test_memory_ports import SHOW
 
 
 class Plant:
-    def __init__(self, machine):
+    def __init__(self, machine, latency="10ms", lanes=("--lanes", 2)):
         self.machine, self.pace = machine, machine.pace
-        machine.show.write_text(SHOW.replace("100ms", "10ms").replace('to = "box"', 'to = "amp"'))
+        machine.show.write_text(SHOW.replace("100ms", latency).replace('to = "box"', 'to = "amp"'))
         self.switches = {leg: machine.start_switch(leg) for leg in ("red", "blue")}
         machine.start_node("grandmaster", "gm", "--disk", machine.folder / "gm.disk")
-        self.box = machine.start_node("run", "box", "--lanes", 2, "--api", machine.api, key="show")
-        self.amp = machine.start_node("device", "amp", "--lanes", 2, "--listen", machine.folder, "--disk", machine.folder / "amp.disk")
+        self.box = machine.start_node("run", "box", *lanes, "--api", machine.api, key="show")
+        self.amp = machine.start_node("device", "amp", *lanes, "--listen", machine.folder, "--disk", machine.folder / "amp.disk")
         self.amp.await_line("plays music")
         self.pace.sleep(1)
 
@@ -88,5 +89,20 @@ def test_no_sample_is_lost_while_the_first_lanes_stall_and_a_switch_is(tmp_path,
             harm(plant)
         pace.sleep(0.5)
         plant.box.await_line("takeovers by the second lane")
+        plant.amp.interrupt()
+        assert_played(pace, read_sound(tmp_path / "amp.wav"), machine.noise, seconds=1.5)
+
+
+@at_paces("deadlines")
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="a device with one core has one lane")
+@pytest.mark.parametrize("latency", ["30ms", "100ms"])
+def test_a_stall_that_outlasts_a_long_latency_costs_no_sample_by_default(tmp_path, pace, latency):
+    with contextlib.ExitStack() as cleanup:
+        machine = Machine(tmp_path, pace, cleanup, SHOW, ["gm", "amp", "core-red", "core-blue"])
+        plant = Plant(machine, latency, lanes=())
+        with pace.held():
+            for _ in range(2):
+                plant.stall_first_lanes()
+        pace.sleep(0.5)
         plant.amp.interrupt()
         assert_played(pace, read_sound(tmp_path / "amp.wav"), machine.noise, seconds=1.5)

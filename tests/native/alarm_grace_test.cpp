@@ -18,5 +18,13 @@ TEST(AlarmGrace, CoversALanesUsualLatenessAndSoonForgetsAStall) {
   EXPECT_EQ(grace.get(), 300us + AlarmGrace::kLeast);
 }
 
+TEST(AlarmGrace, IsLongerWhereTheLatencyHasRoom) {
+  AlarmGrace grace;
+  grace.note(0ns, 100ms);
+  EXPECT_GT(grace.get(), 4ms);
+  grace.note(50ms, 100ms);
+  EXPECT_EQ(grace.get(), 10ms);
+}
+
 }  // namespace
 }  // namespace corvane::native
