@@ -36,9 +36,7 @@ TEST_F(TheStarvedCores, AreLeftSoonAndForAsLongAsTheyAreTaken) {
   EXPECT_EQ(run_for(150ms, {}), Cores{});
 }
 
-TEST_F(TheStarvedCores, AreNotLeftWhenTheWholeMachineIsSlow) {
-  EXPECT_EQ(run_for(500ms, {0, 1, 2, 3, 4, 5}), Cores{});
-}
+TEST_F(TheStarvedCores, AreNotLeftWhenTheWholeMachineIsSlow) { EXPECT_EQ(run_for(500ms, {0, 1, 2, 3, 4, 5}), Cores{}); }
 
 TEST_F(TheStarvedCores, OneThatWasLeftIsNotReturnedToWhileOthersStarveToo) {
   run_for(25ms, {3});
