@@ -6,6 +6,7 @@ namespace corvane::installed {
 namespace {
 
 constexpr Duration kRound = 5ms;
+constexpr Duration kBetweenHostRounds = 20ms;
 
 /// Twice the longest that control sleeps.
 constexpr Duration kStarved = 100ms;
@@ -36,9 +37,12 @@ void HostThreads::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "host-threads");
   os::set_priority(kControlPriority);
   StarvedCores starved;
-  for (; !stop.stop_requested(); std::this_thread::sleep_for(kRound)) {
+  std::set<os::Core> avoided;
+  for (TrueTime hosts_due; !stop.stop_requested(); std::this_thread::sleep_for(kRound)) {
     const TrueTime now = native::machine_now();
-    const std::set<os::Core> avoided = starved.choose(now, {tried_.begin(), tried_.end()});
+    const std::set<os::Core> last = std::exchange(avoided, starved.choose(now, {tried_.begin(), tried_.end()}));
+    if (avoided == last && now < hosts_due) continue;
+    hosts_due = now + kBetweenHostRounds;
     for (Host& host : hosts_) {
       const ProbeChannel::Header& header = plant_.channel(host.node).header();
       const int process = header.process;
