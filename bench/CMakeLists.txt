@@ -36,3 +36,5 @@ target_link_libraries(card_cost PRIVATE corvane_native)
 
 add_executable(trunk_cost trunk_cost.cpp)
 target_link_libraries(trunk_cost PRIVATE corvane_trunk)
+
+add_executable(floor_plant floor_plant/main.cpp)
