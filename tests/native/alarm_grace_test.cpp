@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "platform/lane_schedule.hpp"
+
 namespace corvane::native {
 namespace {
 
@@ -22,8 +24,16 @@ TEST(AlarmGrace, IsLongerWhereTheLatencyHasRoom) {
   AlarmGrace grace;
   grace.note(0ns, 100ms);
   EXPECT_GT(grace.get(), 4ms);
-  grace.note(50ms, 100ms);
-  EXPECT_EQ(grace.get(), 10ms);
+  grace.note(25ms, 100ms);
+  EXPECT_GT(grace.get(), 25ms);
+}
+
+TEST(AlarmGrace, LeavesTheStandbyTimeAfterTheLongestRest) {
+  for (Duration latency = 10ms; latency <= 2s; latency += 1ms) {
+    AlarmGrace grace;
+    grace.note(10s, latency);
+    EXPECT_GE(latency - platform::longest_rest(latency) - grace.get(), 4ms + latency / 4) << latency.count();
+  }
 }
 
 }  // namespace
