@@ -28,7 +28,9 @@ std::optional<LinkId> uplink_of(const Show& show, NodeId node, Leg network) {
 }
 
 std::vector<LinkId> links_to_root(const Show& show, NodeId node, Leg network) {
+  constexpr std::size_t kUsualDepth = 8;
   std::vector<LinkId> links;
+  links.reserve(kUsualDepth);
   while (const auto link = uplink_of(show, node, network)) {
     // Removed switches can make a ring, if one of them had become the root over the other.
     if (show.links[*link].removed && std::ranges::count(links, *link) > 0) break;
@@ -72,6 +74,7 @@ std::vector<Hop> path_between(const Show& show, NodeId from, NodeId to, Leg netw
     descent.pop_back();
   }
   std::vector<Hop> path;
+  path.reserve(climb.size() + descent.size());
   for (const LinkId link : climb) path.push_back({link, Direction::up});
   for (auto link = descent.rbegin(); link != descent.rend(); ++link) path.push_back({*link, Direction::down});
   return path;
@@ -79,11 +82,13 @@ std::vector<Hop> path_between(const Show& show, NodeId from, NodeId to, Leg netw
 
 std::optional<NodeId> find_node(const Show& show, std::string_view name) { return position_of(show.nodes, name); }
 std::optional<NodeId> find_box(const Show& show, std::string_view name) {
+  const std::optional<NodeId> named = find_node(show, name);
+  const auto names_a_box = [](const Node& it) { return !it.box.empty() || !it.box_names.empty(); };
+  if (named && !show.nodes[*named].removed && std::ranges::none_of(show.nodes, names_a_box)) return named;
   const auto boxes = box_names_of(show);
   for (NodeId id = 0; id < boxes.size(); ++id) {
     if (!show.nodes[id].removed && std::ranges::count(boxes[id], name) > 0) return id;
   }
-  const std::optional<NodeId> named = find_node(show, name);
   const bool is_anothers =
       named && show.nodes[*named].role != Role::controller && !show.nodes[*named].box_names.empty();
   return is_anothers ? std::nullopt : named;

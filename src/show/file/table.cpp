@@ -8,7 +8,7 @@ Table::Table(const toml::table& table, std::string_view path, std::string_view p
     : Place{path, table.source().begin.line}, table_(&table), prefix_(prefix) {}
 
 const toml::node* Table::ask(std::string_view key) {
-  if (!was_asked(key)) asked_.push_back(key);
+  asked_.push_back(key);
   return table_->get(key);
 }
 
@@ -66,7 +66,11 @@ void Table::finish() const {
 }
 
 void Table::reject_unknown(const toml::key& key) const {
-  Place{file, key.source().begin.line}.reject("unknown key `{}`; {}", key.str(), suggestion(key, asked_));
+  std::vector<std::string_view> known;
+  for (const std::string_view each : asked_) {
+    if (std::ranges::find(known, each) == known.end()) known.push_back(each);
+  }
+  Place{file, key.source().begin.line}.reject("unknown key `{}`; {}", key.str(), suggestion(key, known));
 }
 
 }  // namespace corvane::show::file
