@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kTimeForAStep = 2us;
 
 /// A player on another thread does not wake control when a route retires.
-constexpr Duration kRetirementPoll = 2ms;
+constexpr Duration kRetirementPoll = 10ms;
 
 template <class Routes>
 auto find_route(Routes& routes, const Route& wanted) {
@@ -72,7 +72,7 @@ ShowTime Receiver::run() {
   collect_routes();
   player_.steps_.collect();
   const bool polls = threads_ == Threads::two && retiring_ > 0 && now_;
-  return std::min(latency_due_, polls ? *now_ + kRetirementPoll : ShowTime::never());
+  return std::min(latency_due_, polls ? std::max(*now_, time_of(patch_stamp())) + kRetirementPoll : ShowTime::never());
 }
 
 void Receiver::prepare(std::span<const Route> routes) {

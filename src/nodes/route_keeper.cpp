@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "platform/lane_schedule.hpp"
+
 namespace corvane::nodes {
 
 RouteKeeper::RouteKeeper(const RouteKeeperConfig& config, const platform::Platform& platform,
@@ -10,6 +12,7 @@ RouteKeeper::RouteKeeper(const RouteKeeperConfig& config, const platform::Platfo
       reporter_(platform.reporter),
       converters_(platform.converters),
       receiver_(receiver),
+      has_lanes_(platform.media_thread != nullptr),
       outlet_(*config.controllers, platform, network),
       agent_(config.routing, platform.entropy, outlet_, *this, this) {}
 
@@ -37,6 +40,11 @@ LocalTime RouteKeeper::run(const timing::SampleClock& samples, const timing::Clo
   const LocalTime due = agent_.run(now, clock);
   if (agent_.table_status() != reported_) reporter_.table_status(*(reported_ = agent_.table_status()));
   return std::min(due, outlet_.poll_due());
+}
+
+/// While an edit is being proved, each look gives the lane a turn. Otherwise the lane may be resting.
+Duration RouteKeeper::news_interval() const {
+  return has_lanes_ && !is_proving() ? std::max<Duration>(platform::longest_rest(latency()) * 3 / 4, 1ms) : 1ms;
 }
 
 void RouteKeeper::report_wait(const media::Route& route, media::SampleSpan stamps) {

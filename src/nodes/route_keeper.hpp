@@ -64,6 +64,7 @@ class RouteKeeper final : private control::Playout, private control::TableObserv
     receiver_.expect_patch(from ? std::optional(*from - media::samples_in(renumbering_)) : std::nullopt);
   }
   LocalTime heard_until() const override { return receiver_.heard_until(); }
+  Duration news_interval() const override;
   void set_lacks_table(bool lacks) override { receiver_.set_lacks_table(lacks); }
   void begin_regardless(const media::Route& route) override { receiver_.begin_regardless(route); }
   void report_wait(const media::Route& route, media::SampleSpan stamps) override;
@@ -106,6 +107,7 @@ class RouteKeeper final : private control::Playout, private control::TableObserv
   platform::Reporter& reporter_;
   platform::Converters& converters_;
   media::Receiver& receiver_;
+  bool has_lanes_;
   RouteOutlet outlet_;
   FeedWatch feed_watch_;
   std::set<media::OutputId> toned_;

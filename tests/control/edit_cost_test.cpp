@@ -46,6 +46,16 @@ TEST_F(EditCost, AMuteIsNotPutOffWithAnEdit) {
   EXPECT_TRUE(RouteClient::stored_table(model.node(0).disk.contents, "").value().receipt(key_of(mute.id)));
 }
 
+TEST_F(EditCost, ARecallWakesARackWhoseEngineRestsOnlyAFewTimes) {
+  ask(SaveScene{"encore", {}, std::vector{add(0, 0, 0), add(0, 2, 1), add(1, 2, 2)}});
+  Model::Node& rack = model.node(0);
+  rack.engine_rests = 6ms;
+  model.run_for(1s);
+  rack.alarms = 0;
+  EXPECT_EQ(ask(RecallScene{"encore"}, 1s).outcome, Outcome::acknowledged);
+  EXPECT_LE(rack.alarms, 7);
+}
+
 Plant plant_of_mono_routes(std::uint16_t outputs) {
   Plant plant = small_plant(1, outputs);
   Feeds& feeds = plant.devices[0].feeds = {};

@@ -216,7 +216,8 @@ void Model::Node::take_turn() {
         {.reason = provisional_lead ? timing::Reason::provisional_time : timing::Reason::bound_too_wide});
   }
   agent->note_time(provisional_lead.has_value());
-  agent->run(now(), has_time ? std::optional(Timeline{now(), model_.show_time() + lead}) : std::nullopt);
+  if (now() >= alarm_) ++alarms;
+  alarm_ = agent->run(now(), has_time ? std::optional(Timeline{now(), model_.show_time() + lead}) : std::nullopt);
 }
 
 void Model::Node::serve_box() {

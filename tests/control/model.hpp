@@ -130,7 +130,9 @@ struct Model::Node final : private Outlet, private Playout {
   Storage& disk;
   PerLeg<bool> cut;
   bool frozen = false;
-  bool engine_waits = false;                 ///< before an expected patch, as a lane does
+  bool engine_waits = false;  ///< before an expected patch, as a lane does
+  Duration engine_rests = 1ms;
+  int alarms = 0;                            ///< the turns that the agent has asked for
   std::optional<Duration> provisional_lead;  ///< by which its time is ahead, while that is provisional
   KeyStore key_store;
   std::size_t rejected = 0;
@@ -170,6 +172,7 @@ struct Model::Node final : private Outlet, private Playout {
   media::SampleTime patch(std::span<const media::Route> routes, media::SampleTime from) override;
   void expect_patch(std::optional<media::SampleTime> from) override { expected_ = engine_waits ? from : std::nullopt; }
   LocalTime heard_until() const override;
+  Duration news_interval() const override { return engine_rests; }
   void begin_regardless(const media::Route&) override {}
   void set_output(media::OutputId output, const OutputSettings& its, bool) override { settings[output] = its; }
   void set_tone(media::OutputId output, const media::Tone& tone) override { tones[output] = tone; }
@@ -182,6 +185,7 @@ struct Model::Node final : private Outlet, private Playout {
   Uid agent_uid_ = 0;  ///< a node that is added again has another
   Duration powered_at_{};
   Duration lead_{};
+  LocalTime alarm_;
   std::vector<std::pair<Datagram, LocalTime>> inbox_;
   bool opened_ = false;
   std::optional<Transaction> writing_;

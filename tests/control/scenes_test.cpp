@@ -26,6 +26,24 @@ TEST_F(Scenes, ARecallSwitchesEveryRackOnOneSampleDespiteLoss) {
   }
 }
 
+TEST_F(Scenes, ARackKeepsTheSampleThoughItsControlGetsNoTurnForLong) {
+  struct Starved {
+    Duration from;  ///< before the sample
+    Duration length;
+  };
+  for (const auto [from, length] : {Starved{150ms, 146ms}, Starved{95ms, 200ms}}) {
+    ask(Patch{{add(0, 2, 7), add(1, 2, 7), add(2, 2, 7)}});
+    const Reply first = ask(RecallScene{"encore"}, 1ms);
+    model.run_for(media::time_of(first.at.value()) - from - model.show_time());
+    model.node(0).frozen = true;
+    model.run_for(length);
+    model.node(0).frozen = false;
+    ASSERT_EQ(outcome_after(1s, first), Outcome::acknowledged);
+    EXPECT_EQ(model.outcome_of(first.id).reason, "");
+    EXPECT_EQ(model.node(0).last_switch, first.at);
+  }
+}
+
 TEST_F(Scenes, AStoreThatStallsPastTheSampleMovesItForAll) {
   for (const bool behind_an_edit : {false, true}) {
     ask(Patch{{add(0, 2, 7), add(1, 2, 7), add(2, 2, 7)}});

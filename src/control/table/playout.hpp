@@ -18,6 +18,8 @@ class Playout {
   virtual media::SampleTime patch(std::span<const media::Route> routes, media::SampleTime from) = 0;
   virtual void expect_patch(std::optional<media::SampleTime> /*from*/) {}
   virtual LocalTime heard_until() const { return LocalTime::never(); }
+  /// How often the engine may have news of arrivals and patches. To look more often would only take time from it.
+  virtual Duration news_interval() const { return 1ms; }
   virtual void set_lacks_table(bool /*lacks*/) {}
   virtual void begin_regardless(const media::Route& route) = 0;
   virtual bool patched() const = 0;

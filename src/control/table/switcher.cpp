@@ -7,11 +7,12 @@
 namespace corvane::control {
 namespace {
 
-constexpr Duration kPoll = 1ms;
 constexpr Duration kSlowPoll = 50ms;
 
 /// A patch cannot be taken back, so a cue's is made only this far ahead: enough to outlast a stall of the host.
 constexpr Duration kCueAhead = 60ms;
+/// A cue for the earliest safe sample cannot be withdrawn, and comes when the whole plant is at its busiest.
+constexpr Duration kSceneAhead = 100ms;
 /// So near its time, a cue no longer waits for the patch before it to take hold.
 constexpr Duration kCueLatest = 10ms;
 
@@ -32,6 +33,14 @@ bool either_source(const media::Route& route, const auto& test) {
   return test(route.stream) || (route.backup && test(route.backup->stream));
 }
 
+/// An armed change needs no proof until it has switched.
+bool has_unproved_change(const Table& table) {
+  return std::ranges::any_of(table.open_receipts(), [&](RequestKey request) {
+    const proto::Cue* cue = table.cue(request);
+    return !cue || cue->fired() > 0;
+  });
+}
+
 }  // namespace
 
 void Switcher::follow(const Table& table) {
@@ -42,7 +51,10 @@ void Switcher::follow(const Table& table) {
   const std::vector<Armed> before = std::exchange(armed_, {});
   for (const proto::Cue* cue : table.cues()) {
     const media::SampleTime at{cue->at()};
-    if (cue->fired() == 0) armed_.push_back({at, !std::ranges::binary_search(before, at, {}, &Armed::at)});
+    if (cue->fired() > 0) continue;
+    const auto earlier = std::ranges::find(before, at, &Armed::at);
+    armed_.push_back({at, cue->scheduled() ? kCueAhead : kSceneAhead,
+                      earlier == before.end() ? LocalTime::never() : earlier->joined});
   }
 }
 
@@ -66,10 +78,10 @@ LocalTime Switcher::run(LocalTime now, const std::optional<Timeline>& clock) {
   if (!table_) return LocalTime::never();
   tails_.note_latency(playout_.latency(), now);
   if (!clock) {
-    if (would_begin_on_an_old_route(now)) return now + kPoll;
+    if (would_begin_on_an_old_route(now)) return next_look(now);
     // Patched now, it plays from the first moment of show time. Only a table with cues must know the time first.
     if ((table_is_new() && armed_.empty()) || has_awaited_stream_come(now)) patch({}, now);
-    return awaited_.empty() ? LocalTime::never() : now + kPoll;
+    return awaited_.empty() ? LocalTime::never() : next_look(now);
   }
   if (held_.serial != last_.serial && playout_.patched()) take_hold(now);
   LocalTime next = advance(now, *clock);
@@ -77,7 +89,7 @@ LocalTime Switcher::run(LocalTime now, const std::optional<Timeline>& clock) {
                                             {}, &Armed::at);
   playout_.expect_patch(cue != armed_.end() ? std::optional(cue->at) : std::nullopt);
   if (held_.serial != last_.serial)
-    next = std::min(next, std::max(clock->local_time(media::time_of(last_.from)), now + kPoll));
+    next = std::min(next, std::max(clock->local_time(media::time_of(last_.from)), next_look(now)));
   return std::min(next, prove(now));
 }
 
@@ -98,20 +110,22 @@ LocalTime Switcher::advance(LocalTime now, const Timeline& clock) {
   const media::SampleTime earliest = std::max(whole_millisecond_after(time), last_.cues_until);
   const auto cue = std::ranges::upper_bound(armed_, last_.cues_until, {}, &Armed::at);
   const Duration to_cue = cue != armed_.end() ? media::time_of(cue->at) - time : Duration::max();
+  const Duration to_patch = cue != armed_.end() ? to_cue - cue->ahead : Duration::max();
 
-  if (to_cue > 0ns && to_cue <= kCueAhead) {
+  if (to_cue > 0ns && to_patch <= 0ns) {
     join(cue->at, now);
     // A table switches with a cue that is near, unless that would make its wait longer than any other's.
     if (table_is_new() && !taking_hold && to_cue > kCueLatest && now + to_cue - changed_at_ > kFirstLegWait) {
-      cue->is_new = false;
       patch(earliest, now);
-      return now + kPoll;
+      return next_look(now);
     }
     const bool ready = !taking_hold && new_streams_arrive(now);
     // A cue that came too late for its streams to be joined switches late, rather than with a gap.
-    const bool has_joined = now - *joining_since_ >= kCueLatest || !cue->is_new;
-    if (ready || (to_cue <= kCueLatest && has_joined)) patch(cue->at, now);
-    return now + kPoll;
+    const bool has_joined = now - cue->joined >= kCueLatest;
+    if (!ready && (to_cue > kCueLatest || !has_joined))
+      return std::min(next_look(now), now + std::max<Duration>(to_cue - kCueLatest, 1ms));
+    patch(cue->at, now);
+    return next_look(now);
   }
   if (table_is_new() || to_cue <= 0ns || has_awaited_stream_come(now)) {
     join(earliest, now);
@@ -120,10 +134,10 @@ LocalTime Switcher::advance(LocalTime now, const Timeline& clock) {
     const bool amends_cue = to_patched > 0ns && to_patched <= kCueLatest &&
                             std::ranges::binary_search(armed_, last_.cues_until, {}, &Armed::at);
     if ((!taking_hold || amends_cue) && new_streams_arrive(now) && !awaits_next_packet(now)) patch(earliest, now);
-    return now + kPoll;
+    return next_look(now);
   }
-  if (!awaited_.empty()) return now + std::clamp<Duration>(to_cue - kCueAhead, kPoll, kSecondLegWait);
-  return cue != armed_.end() ? now + std::clamp<Duration>(to_cue - kCueAhead, kPoll, 1s) : LocalTime::never();
+  if (!awaited_.empty()) return now + std::clamp<Duration>(to_patch, 1ms, kSecondLegWait);
+  return cue != armed_.end() ? now + std::clamp<Duration>(to_patch, 1ms, 1s) : LocalTime::never();
 }
 
 /// Joins the streams that are to play from `at` on, unless it has already.
@@ -135,6 +149,7 @@ void Switcher::join(media::SampleTime at, LocalTime now) {
     joining_since_ = now;
     one_leg_since_.reset();
   }
+  for (Armed& cue : armed_) cue.joined = std::min(cue.joined, now);
   const Forecast then = forecast(*table_, at);
   std::vector<media::Route> routes = table_->routes(then.outputs);
   // Each new table must not begin the wait for a stream again, or a run of edits would put off every switch.
@@ -259,7 +274,7 @@ void Switcher::take_hold(LocalTime now) {
   playing_ = patched_;
   held_ = last_;
   tails_.note_hold(now);
-  proof_from_ = now + kPoll;
+  proof_from_ = now + 1ms;
   news_ = true;
 }
 
@@ -272,6 +287,7 @@ LocalTime Switcher::prove(LocalTime now) {
       changed_ |= std::exchange(serial, held_.serial) < std::max<Serial>(show_switch_.serial, 1);
   };
   LocalTime next = LocalTime::never();
+  std::optional<bool> is_awaited;
   for (auto& [key, each] : watched_) {
     if (each.proof.on_both >= proof_from_) continue;
     const PerLeg<std::optional<LocalTime>> last{playout_.last_arrival(each.stream, Leg::red),
@@ -285,7 +301,9 @@ LocalTime Switcher::prove(LocalTime now) {
     const int legs = legs_arriving(each.stream, now);
     changed_ |= std::exchange(each.legs_arriving, legs) > legs;
     const bool hopeful = now - proof_from_ < kLately || legs == 2;
-    next = std::min(next, now + (hopeful ? kPoll : kSlowPoll));
+    const bool is_first = each.proved_on_both < std::max<Serial>(show_switch_.serial, 1);
+    if (!is_awaited) is_awaited = has_unproved_change(*table_);
+    next = std::min(next, hopeful && (is_first || *is_awaited) ? next_look(now) : now + kSlowPoll);
   }
   return next;
 }

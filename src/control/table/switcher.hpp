@@ -93,10 +93,12 @@ class Switcher {
 
   struct Armed {
     media::SampleTime at;
-    bool is_new = false;  ///< its streams were not joined before the present table
+    Duration ahead;    ///< of its sample, it is patched
+    LocalTime joined;  ///< when its streams were, or never
   };
 
   bool table_is_new() const { return last_.revision != revision_; }
+  LocalTime next_look(LocalTime now) const { return now + playout_.news_interval(); }
   bool would_begin_on_an_old_route(LocalTime now);
   LocalTime advance(LocalTime now, const Timeline& clock);
   void join(media::SampleTime at, LocalTime now);
