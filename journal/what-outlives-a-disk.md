@@ -25,7 +25,8 @@ Marking the crew's key file was rejected: they copy it about, and the next `key 
 ## Tokens
 
 "Gone from the file is revoked for good" locks the crew out after a full disk, a slow copy, or an old folder that has only a revoked token. "Only while it is gone" is the bug.
-So a file revokes for good only if it lets somebody in. Tokens that went with an emptied file are shut out at once, and for good as soon as there is a new one.
+The first rule was that a file revokes for good only if it lets somebody in. That [took a slip for a revocation](bugs/bug-slip-in-the-tokens-file.md), and missed the last token.
+Now a file revokes what it gave, unless it shows an accident. Tokens that went with such a file are shut out at once, and for good as soon as there is a sound one.
 The ledger is not in the store, since a standby and a controller with no quorum check tokens too.
 
 ## A feed's sender

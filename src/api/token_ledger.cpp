@@ -12,21 +12,42 @@
 #include "os/key_file.hpp"
 
 namespace corvane::api {
+namespace {
+
+constexpr char kRevoked[] = "revoked";
+
+std::string state_granted_by(const std::filesystem::path& file) {
+  std::error_code unknown;
+  const Access::Digest path = Access::digest_of(std::filesystem::absolute(file, unknown).lexically_normal().string());
+  return fmt::format("granted-{:02x}", fmt::join(path.begin(), path.begin() + 8, ""));
+}
+
+}  // namespace
+
+TokenLedger::TokenLedger(const std::filesystem::path& file, std::vector<std::filesystem::path> copies)
+    : copies_(std::move(copies)), granted_(state_granted_by(file)) {}
 
 std::string TokenLedger::screen(const std::string& text) {
   // Another controller may share a copy.
   read();
   std::string screened;
   std::set<Access::Digest> written;
-  bool lets_anybody_in = false;
+  bool is_accident = text.find_first_not_of(" \t\r\n") == std::string::npos;
   for (const TokenLine& line : token_lines(text)) {
-    written.insert(line.words.begin(), line.words.end());
-    const bool is_revoked = line.holder && is_revoked_[line.holder->token];
-    if (is_revoked) spdlog::warn("--tokens: the token of {} was revoked; make a new one", line.holder->caller.name);
-    lets_anybody_in |= line.holder && !is_revoked;
+    const bool is_revoked = line.holder && states_[line.holder->token] == kRevoked;
+    if (is_revoked) {
+      spdlog::warn("--tokens: the token of {} was revoked; delete its line, and make a new one",
+                   line.holder->caller.name);
+    } else if (line.holder) {
+      states_[line.holder->token] = granted_;
+      written.insert(line.holder->token);
+    }
+    is_accident |= is_revoked || !line.mistake.empty();
     screened += (is_revoked ? "" : line.text) + "\n";
   }
-  for (auto& [token, is_revoked] : is_revoked_) is_revoked |= lets_anybody_in && !written.contains(token);
+  for (auto& [token, state] : states_) {
+    if (!is_accident && state == granted_ && !written.contains(token)) state = kRevoked;
+  }
   write();
   return screened;
 }
@@ -36,17 +57,18 @@ void TokenLedger::read() {
     std::ifstream file(copy);
     for (std::string state, digits; file >> state >> digits;) {
       Access::Digest token;
-      if (digits.size() == 2 * token.size() &&
-          sodium_hex2bin(token.data(), token.size(), digits.data(), digits.size(), nullptr, nullptr, nullptr) == 0)
-        is_revoked_[token] |= state == "revoked";
+      if (digits.size() != 2 * token.size() ||
+          sodium_hex2bin(token.data(), token.size(), digits.data(), digits.size(), nullptr, nullptr, nullptr) != 0)
+        continue;
+      if (std::string& known = states_[token]; known != kRevoked && (known != granted_ || state == kRevoked))
+        known = state;
     }
   }
 }
 
 void TokenLedger::write() const {
   std::string text;
-  for (const auto& [token, is_revoked] : is_revoked_)
-    text += fmt::format("{} {:02x}\n", is_revoked ? "revoked" : "granted", fmt::join(token, ""));
+  for (const auto& [token, state] : states_) text += fmt::format("{} {:02x}\n", state, fmt::join(token, ""));
   const auto is_written = [&](const std::filesystem::path& it) { return os::write_secret_file(it, text).has_value(); };
   if (std::ranges::count_if(copies_, is_written) == 0)
     spdlog::warn("--tokens: cannot write {}, so a restart forgets what was revoked", copies_.back().string());

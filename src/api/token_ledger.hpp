@@ -12,11 +12,13 @@ namespace corvane::api {
 
 class TokenLedger {
  public:
-  /// It is kept in each of `copies` that can be written, and any one of them is enough. They hold only digests.
-  explicit TokenLedger(std::vector<std::filesystem::path> copies) : copies_(std::move(copies)) {}
+  /// Of the tokens `file`. It is kept in each of `copies` that can be written, and any one of them is enough. They
+  /// hold only digests.
+  TokenLedger(const std::filesystem::path& file, std::vector<std::filesystem::path> copies);
 
   /// Takes the present `text` of the tokens file, and gives it back with the lines of revoked tokens blank.
-  /// A token that it lacks is revoked, unless it lets nobody in: such a file is an accident, and mending it must help.
+  /// A token that it has lost is revoked, unless it shows an accident: it is blank, or has a mistake or a revoked
+  /// token. Mending such a file must help.
   std::string screen(const std::string& text);
 
  private:
@@ -24,7 +26,8 @@ class TokenLedger {
   void write() const;
 
   std::vector<std::filesystem::path> copies_;
-  std::map<Access::Digest, bool> is_revoked_;  ///< for each token that a file has had
+  std::string granted_;                           ///< the state of a token that this file gave, and not another
+  std::map<Access::Digest, std::string> states_;  ///< of each token that a file has had
 };
 
 }  // namespace corvane::api

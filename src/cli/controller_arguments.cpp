@@ -53,7 +53,7 @@ class StoreAndServer final : public assembly::ControllerServices {
   }
 
   void follow_tokens(const std::filesystem::path& file, const std::filesystem::path& state) {
-    api::TokenLedger ledger({file.string() + ".ledger", state.string() + ".tokens"});
+    api::TokenLedger ledger(file, {file.string() + ".ledger", state.string() + ".tokens"});
     token_watcher_ = api::watch_tokens(file, std::move(ledger), *service_.listener, service_.router);
   }
 
