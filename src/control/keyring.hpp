@@ -76,6 +76,7 @@ std::optional<Blob> decrypt(Bytes encrypted, const Key& key);
 struct Retirement {
   Generation before = 0;
   std::uint64_t mark = 0;  ///< of that generation's key, since another key file has the same numbers
+  std::uint32_t show = 0;  ///< another show with the same keys has other nodes to wait for
 
   bool operator==(const Retirement&) const = default;
 };

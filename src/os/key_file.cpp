@@ -106,10 +106,23 @@ bool follows(const Keyring& ring, const Keyring& earlier) {
   return is_same_plant(ring, earlier) && !conflict_between(ring, earlier) && progress(ring) > progress(earlier);
 }
 
+std::vector<control::Retirement> retirements_in(const fs::path& note) {
+  std::vector<control::Retirement> found;
+  std::ifstream text(note);
+  for (control::Retirement each; text >> each.before >> each.mark >> each.show;) found.push_back(each);
+  return found;
+}
+
 /// Gives it back unless one was written. A service can write only to its state folder.
 std::optional<control::Retirement> note_retirement(const std::vector<fs::path>& notes, control::Retirement retirement) {
-  const std::string text = fmt::format("{} {}\n", retirement.before, retirement.mark);
-  const auto write = [&](const fs::path& note) { return write_secret_file(note, text).has_value(); };
+  const auto write = [&](const fs::path& note) {
+    std::vector<control::Retirement> all = retirements_in(note);
+    std::erase_if(all, [&](const control::Retirement& it) { return it.show == retirement.show; });
+    all.push_back(retirement);
+    std::string text;
+    for (const auto [before, mark, show] : all) text += fmt::format("{} {} {}\n", before, mark, show);
+    return write_secret_file(note, text).has_value();
+  };
   return std::ranges::count_if(notes, write) > 0 ? std::nullopt : std::optional(retirement);
 }
 
@@ -117,10 +130,7 @@ class WatchedKeys final : public control::KeyStore {
  public:
   WatchedKeys(fs::path file, Keyring read, fs::path copy, std::vector<fs::path> notes)
       : KeyStore(std::move(read)), file_(std::move(file)), copy_(std::move(copy)), notes_(std::move(notes)) {
-    for (const fs::path& note : notes_) {
-      if (control::Retirement read_back; std::ifstream(note) >> read_back.before >> read_back.mark)
-        retirements_.push_back(read_back);
-    }
+    for (const fs::path& note : notes_) std::ranges::copy(retirements_in(note), std::back_inserter(retirements_));
     if (Result<Keyring> copied = read_keys(copy_)) used_ = std::move(*copied);
     follow(ring());
   }

@@ -30,7 +30,7 @@ control::Key random_key();
 
 /// A controller's keys, which follow `file` as it is edited. A file that has gone bad leaves them as they were.
 /// Those that boxes have used are also kept in `copy`, which outranks an earlier file of the same plant.
-/// The last retirement is kept in each of `notes` that can be written.
+/// Each show's last retirement is kept in each of `notes` that can be written.
 std::unique_ptr<control::KeyStore> watch_key_file(std::filesystem::path file, control::Keyring read,
                                                   std::filesystem::path copy = {},
                                                   std::vector<std::filesystem::path> notes = {});

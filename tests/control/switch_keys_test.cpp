@@ -101,5 +101,12 @@ TEST_F(SwitchKeys, ARetirementOutlivesTheStoreWithNoBoxToTellOfItButNotTheKeys) 
   EXPECT_EQ(server->progress().oldest_accepted, 1);
 }
 
+TEST_F(SwitchKeys, AnotherShowWithTheSameKeysWaitsForItsOwnNodes) {
+  ASSERT_EQ(hear({kAmp, kRed, kBlue}), 2);
+  ++show.uid;
+  restart();
+  EXPECT_EQ(hear({kRed, kBlue}), 1);
+}
+
 }  // namespace
 }  // namespace corvane::control::test

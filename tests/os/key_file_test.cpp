@@ -117,9 +117,14 @@ TEST_F(DeployedKeys, ARetirementIsKeptWhereverItCanBeWritten) {
   copy_in({first, second});
   const std::vector notes{folder.path() / "absent/note", folder.path() / "note"};
   const control::Keyring ring = read_key_file(file).value();
-  const control::Retirement retirement{2, ~std::uint64_t{1}};
+  const control::Retirement retirement{2, ~std::uint64_t{1}, 7};
   watch_key_file(file, ring, {}, notes)->keep(retirement);
   EXPECT_EQ(watch_key_file(file, ring, {}, notes)->retirements(), std::vector{retirement});
+
+  const control::Retirement of_another_show{2, 5, 8};
+  const control::Retirement later{3, 6, 7};
+  for (const control::Retirement each : {of_another_show, later}) watch_key_file(file, ring, {}, notes)->keep(each);
+  EXPECT_EQ(watch_key_file(file, ring, {}, notes)->retirements(), (std::vector{of_another_show, later}));
 }
 
 TEST_F(DeployedKeys, AWhollyNewFileReplacesThem) {

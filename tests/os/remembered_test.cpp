@@ -52,7 +52,7 @@ TEST(Remembered, AreOurSwitchesAndWhichSocketMayLead) {
 
 TEST(Remembered, IsARetirement) {
   const auto keys = watch_key_file({}, control::Keyring::none(), {}, {sample("show.key.retired")});
-  EXPECT_EQ(keys->retirements(), (std::vector<control::Retirement>{{2, 9979884956263826159U}}));
+  EXPECT_EQ(keys->retirements(), (std::vector<control::Retirement>{{2, 10811934543062177998U, 2621106637U}}));
 }
 
 }  // namespace

@@ -29,10 +29,11 @@ KeyServer::KeyServer(KeyStore& keys, ControlTransport& courier, LocalTime now,
     machine_switches_[uid_of_machine_switch(name)] = name;
     peers_[uid_of_machine_switch(name)] = {.member = {{holder_of(name)}}, .signer = {holder_of(name)}};
   }
-  recall_retirements();
 }
 
 void KeyServer::set_members(const CompiledShow& show, Uid own, bool has_foreign_switches) {
+  show_ = show.uid;
+  recall_retirements();
   std::map<Uid, Peer> before = std::exchange(peers_, {});
   for (const auto& [uid, name] : machine_switches_) peers_[uid] = before[uid];
   for (const Member& member : show.members) {
@@ -166,8 +167,9 @@ void KeyServer::run(LocalTime now) {
 }
 
 void KeyServer::recall_retirements() {
-  for (const auto [before, mark] : keys_.retirements()) {
-    if (const KeyGeneration* key = keys_.ring().find(before); key && mark_of(*key) == mark) retire_before(before);
+  for (const auto [before, mark, show] : keys_.retirements()) {
+    const KeyGeneration* key = keys_.ring().find(before);
+    if (show == show_ && key && mark_of(*key) == mark) retire_before(before);
   }
 }
 
@@ -226,7 +228,7 @@ void KeyServer::retire_before(Generation oldest) {
   oldest_accepted_ = oldest;
   if (oldest == keys_.ring().oldest().number) return;
   has_retired_ = true;
-  keys_.keep({oldest, mark_of(*keys_.ring().find(oldest))});
+  keys_.keep({oldest, mark_of(*keys_.ring().find(oldest)), show_});
 }
 
 KeyProgress KeyServer::progress() const {

@@ -115,6 +115,7 @@ class KeyServer {
   std::map<Uid, std::string> machine_switches_;
   std::map<Uid, Peer> peers_;
   std::set<Uid> own_switches_;
+  Uid show_ = 0;
   Generation in_use_;
   Generation oldest_accepted_ = 0;
   Generation heard_in_use_ = 0;  ///< the latest that a box has signed with since the last review

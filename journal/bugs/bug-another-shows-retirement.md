@@ -1,0 +1,13 @@
+# One show's retirement of a key shut out a rack of another
+
+**Seen.** Two shows shared a key file. The small one retired the old key, and the big one then did too, though one of its racks had never had the new one.
+
+**Found by.** An independent test of the note that outlives a store.
+
+**Cause.** The note named a key, and no show.
+
+**Fix.** It has a line for each show.
+
+**Test.** `SwitchKeys.AnotherShowWithTheSameKeysWaitsForItsOwnNodes` and `DeployedKeys.ARetirementIsKeptWhereverItCanBeWritten`.
+
+**Cost.** None.
