@@ -357,6 +357,24 @@ TEST_F(WithKeepersAway, AnEditThatALeaderHasInheritedGoesAheadOnceTheyAreNamedAs
   EXPECT_EQ(outcome_after(2s, patch), Outcome::acknowledged);
 }
 
+TEST_F(WithKeepersAway, AnEditThatALeaderHasInheritedHoldsUpNoEmergency) {
+  cut({0});
+  const Reply patch = ask(add(0, 4, 7));
+  cut({2, 3});
+  model.controller().reboot();
+  cut({0}, false);
+  ASSERT_EQ(outcome_after(5s, patch), Outcome::pending);
+  ASSERT_EQ(playing(0), (Feeds{stereo(0, 0)}));
+  Request urgent = request(swap(0, 0, 1));
+  urgent.emergency = true;
+  urgent.ticket = desk().ticket();
+  EXPECT_EQ(ask(urgent).outcome, Outcome::unprotected);
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 1), stereo(4, 7)}));
+  EXPECT_EQ(outcome_after(1s, patch), Outcome::pending) << "only the keepers know what its client was told";
+  heal();
+  EXPECT_EQ(outcome_after(1s, patch), Outcome::acknowledged);
+}
+
 TEST_F(WithKeepersAway, AnOldStoreDoesNotGiveABlankRackAPatchThatAnotherHasRefused) {
   cut({0});
   Request patch = request(swap(0, 0, 7));

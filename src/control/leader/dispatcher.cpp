@@ -154,7 +154,7 @@ std::size_t Dispatcher::send_mail(Mirror& mirror, LocalTime now) {
   auto* ops = std::get_if<proto::Ops>(&message);
   if (const Mailbox::Entry* next = mirror.next_to_clear(); ops && next && next->inherited) {
     if (next->awaits_timer) ops->set_has_more(timer_.awaits_only_time());
-    if (!next->awaits_timer && gate_.awaits_keepers(*next)) ops->set_has_more(true);
+    if (!next->awaits_timer && gate_.awaits_keepers(*next, mirror.mailbox())) ops->set_has_more(true);
   }
   const auto is_held = [this](const proto::Op& op) { return op.batch() > timer_.released(); };
   if (ops && std::ranges::any_of(ops->ops(), is_held)) ops->set_lock(lock_of(secret_of_batch()));

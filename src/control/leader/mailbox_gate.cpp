@@ -30,8 +30,10 @@ MailboxGate::MailboxGate(const Plant& plant, const Mirrors& mirrors, const Serve
       links_(links),
       refusals_(refusals) {}
 
-bool MailboxGate::awaits_keepers(const Mailbox::Entry& entry) const {
-  return may_be_refused(entry) && refusals_.is_asking_keepers();
+bool MailboxGate::awaits_keepers(const Mailbox::Entry& entry, const Mailbox& mailbox) const {
+  const auto is_new_emergency = [](const auto& each) { return each.second.op.emergency() && !each.second.inherited; };
+  return may_be_refused(entry) && refusals_.is_asking_keepers() &&
+         std::ranges::none_of(mailbox.entries(), is_new_emergency);
 }
 
 bool MailboxGate::awaits_keepers(const Mailbox& mailbox) const {
@@ -73,7 +75,7 @@ void MailboxGate::clear_entries(Mirror& mirror, LocalTime now) {
     if (!doubt_of_names(next->op).empty() && std::ranges::none_of(mirror.mailbox().entries(), is_urgent)) return;
     // Its place among the armed changes must be known first.
     if (next->undated && !time_.show_time(now) && mirror.table().has_rows(Table::Kind::kCue)) return;
-    if (awaits_keepers(*next)) return;
+    if (awaits_keepers(*next, mirror.mailbox())) return;
     const bool was_admitted = next->admitted;
     const std::optional<Result<>> room = was_admitted ? Result<>() : admit(mirror, *next, now);
     if (!room) return;
@@ -103,7 +105,7 @@ std::string MailboxGate::waits_for(const Mirror& mirror, LocalTime now) const {
   if (mirror.mailbox().has_unsaved()) return "the controller has not saved it yet";
   const Mailbox::Entry* next = mirror.next_to_clear();
   if (std::string doubt = next ? doubt_of_names(next->op) : ""; !doubt.empty()) return doubt;
-  if (next && awaits_keepers(*next)) return kAsksKeepers;
+  if (next && awaits_keepers(*next, mirror.mailbox())) return kAsksKeepers;
   if (next && !next->admitted) {
     const LinkRoom::Room room = links_.room_for({{mirror.device().uid, mirror.streams_of(next->op)}});
     if (!room.unheard) return room.unheard.error().message;

@@ -35,8 +35,8 @@ class MailboxGate {
   /// Clears for sending, in their order, the entries that need wait no longer.
   void clear_entries(Mirror& mirror, LocalTime now);
 
-  /// Whether the entry waits until the keepers have said if another store refused it.
-  bool awaits_keepers(const Mailbox::Entry& entry) const;
+  /// Whether the entry waits until the keepers have said if another store refused it. It holds up no emergency.
+  bool awaits_keepers(const Mailbox::Entry& entry, const Mailbox& mailbox) const;
   /// The same, for any entry.
   bool awaits_keepers(const Mailbox& mailbox) const;
   /// What `op` waits for on account of its names, if anything.
