@@ -10,4 +10,4 @@
 
 **Test.** `AReset.GivesNoSecondLockInASplitThatComesBeforeTheOldVotersHaveIt`.
 
-**Cost.** Such a reset is `pending` for one more save, or until the split ends. Only the leader that took the reset knows of the wait, so one that starts within the split gives the settings out.
+**Cost.** Such a reset is `pending` for one more save, or until the split ends. Only the leader that took the reset knows of the wait, so one that starts within the split gives the settings out. [That is mended](bug-reset-held-from-new-voters.md), by another design.

@@ -86,7 +86,7 @@ CORVANE_FIELDS(timing::PortSettings, calibration, switches_between, unaware_betw
 CORVANE_FIELDS(timing::Pledgers, own, count, list);
 CORVANE_FIELDS(timing::Settings, identity, role, priority1, priority2, has_reference, ports, voter, voters,
                added_voters, voter_list, replacement, replaced_seats, grandmaster, grandmasters, is_from_file,
-               is_catching_up, shows_copies, has_devices, pledgers, stamp_noise, profile);
+               is_catching_up, shows_copies, withholds_vote, has_devices, pledgers, stamp_noise, profile);
 CORVANE_FIELDS(ShowId, uid, version, digest);
 CORVANE_FIELDS(Input, source, wav, wav_name, card_inputs, labels, feed, skew_window);
 CORVANE_FIELDS(FileRoute, name, route, backup_name);

@@ -95,7 +95,8 @@ struct Settings {
   std::uint16_t grandmasters = 0;            ///< how many there are. Zero if a replaced box may still lead unnoticed
   bool is_from_file = false;                 ///< a controller may have given the show other voters than these
   bool is_catching_up = false;               ///< the box's disk shows that its file is behind
-  bool shows_copies = false;  ///< of too many voters to keep their holders: our switches show where each box is
+  bool shows_copies = false;    ///< of too many voters to keep their holders: our switches show where each box is
+  bool withholds_vote = false;  ///< the voters from before a reset may still have a quorum
   bool has_devices = false;
   Pledgers pledgers;
 

@@ -36,7 +36,7 @@ std::optional<StockVote> StockVoteCollector::cast(const Electorate& electorate, 
   StockVote vote{.voter_list = settings_.voter_list, .leader = true_leader(now), .cast_at = time_.show_time(now)};
   if (vote.leader == own_.leader || now >= own_.counts_until + kLockWarrant - kCounts) {
     own_ = {vote.leader, now + kCounts + settings_.profile.grace};
-    if (settings_.voter && electorate.seats().may_vote()) vote.seat = *settings_.voter;
+    if (settings_.voter && electorate.seats().may_vote() && !settings_.withholds_vote) vote.seat = *settings_.voter;
     vote.stands_alone = electorate.stands_alone();
   }
   hear(vote, 0, electorate.declaration().serial, now);

@@ -28,7 +28,7 @@ class VoteCollector {
 
   /// To be called before each gathering or count.
   void follow(const Electorate& electorate) {
-    may_vote_ = electorate.seats().may_vote();
+    may_vote_ = electorate.seats().may_vote() && !settings_.withholds_vote;
     declaration_ = electorate.declaration().serial;
     has_only_a_file_ = electorate.seats().has_only_a_file();
     doubts_voters_ = electorate.seats().knows_of_other_voters();

@@ -381,7 +381,7 @@ void Applies::write(const Request& request, std::uint64_t digest, Proposal propo
   for (proto::ShowReceipt& each : *value.mutable_receipts()) {
     if (apply.kind == Kind::keep) give_way_to(receipt, each);
   }
-  if (apply.kind == Kind::reset) context_.distributor.expect_reset(receipt.version());
+  if (apply.kind == Kind::reset) note_old_voters(context_.show, proposal.next, context_.boxes, receipt);
   put_receipt(value, receipt);
   add_switched_off(apply.switched_off, value);
   proposal.version.set_request(receipt.request());

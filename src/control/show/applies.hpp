@@ -50,7 +50,7 @@ class Applies {
     Register& shared;
     const BoxDirectory& boxes;
     const OtherVersions& others;
-    Distributor& distributor;
+    const Distributor& distributor;
     const SwitchServer& switches;
   };
 

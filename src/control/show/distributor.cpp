@@ -100,13 +100,12 @@ std::optional<Holder> Distributor::source(LocalTime now) const {
 
 std::string Distributor::waits_for(LocalTime now) const {
   if (!boxes_.has_listened(now)) return "the controller has not heard from the nodes yet";
+  if (const std::string voter = handover_.waits_for(); !voter.empty())
+    return "the new voters wait for old ones, such as " + voter + "; name what is off with --switched-off";
   for (const auto& [holder, box] : boxes_.all()) {
     if (!box.member || !box.is_in_reach(now) || !may_follow(box, register_.running().version())) continue;
-    if (box.runs() != id_of(register_.running())) {
-      const std::string voter = handover_.waits_for();
-      if (voter.empty()) return box.member->name + " has not received it yet";
-      return "the new voters wait for old ones, such as " + voter + "; name what is off with --switched-off";
-    }
+    if (box.runs() != id_of(register_.running()) || box.report.withholds_vote())
+      return box.member->name + " has not received it yet";
     if (box.owes_save() && box.report.disk_works()) return box.member->name + " has not saved it yet";
   }
   const auto is_in_reach = [&](Holder it) { return boxes_.find(it)->is_in_reach(now); };
@@ -137,12 +136,13 @@ bool Distributor::add_version(const Box& box, proto::ShowDirective& directive) c
   if (lacks_settings && (is_copied_ || id_of(report.copy().version()) == published())) {
     NodeSettings settings = show_.settings_of(box.member->node);
     settings.show = published();
-    if (handover_.holds_back(box, settings)) return lacks_copy || !report.answered();
+    settings.timing.withholds_vote = settings.timing.voter && !handover_.waits_for().empty();
     name_senders(register_.running().version(), show_, settings);
     directive.set_settings(field_of(encode(settings)));
     return true;
   }
-  return lacks_copy || !report.answered() || report.stands_by();
+  directive.set_may_vote(!lacks_settings && report.withholds_vote() && handover_.waits_for().empty());
+  return lacks_copy || !report.answered() || report.stands_by() || directive.may_vote();
 }
 
 std::optional<proto::ShowDirective> Distributor::directive_for(const Box& box) const {

@@ -24,9 +24,6 @@ class Distributor {
   /// Hands out the register's running value, which the store now holds.
   void publish(LocalTime now);
 
-  /// See VoterHandover::begin().
-  void expect_reset(ShowVersion version) { handover_.begin(version); }
-
   /// `has_progressed` unless the report says what the last one did.
   void hear(const Box& box, bool has_progressed, LocalTime now);
   void schedule_all(LocalTime now);

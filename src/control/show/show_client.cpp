@@ -84,6 +84,7 @@ void ShowClient::on_opened(const Contents& contents) {
   if (auto stored = stored_settings({report().box(), report().is_grandmaster(), settings_}, contents)) {
     hold(std::move(*stored));
     report().set_saved(true);
+    disk_withholds_vote_ = withholds_vote();
   } else if (std::optional<SettingsRecord> record = stored_record(contents, "");
              record && record->box == report().box()) {
     passed_over_ = std::move(record->settings);
@@ -110,6 +111,7 @@ void ShowClient::on_opened(const Contents& contents) {
 void ShowClient::on_committed() {
   const Saving done = *std::exchange(saving_, std::nullopt);
   report().set_saved(done.settings == runs());
+  disk_withholds_vote_ = done.withholds_vote;
   *report().mutable_copy() = done.copy;
   saved_copy_ = done.copy.digest();
   if (done.keeper.has_promise()) *report().mutable_keeper() = done.keeper;
@@ -220,6 +222,7 @@ void ShowClient::obey(const proto::ShowDirective& directive) {
     if (settings && own && own->show.uid == settings->show.uid && own->uid == settings->uid) settings = own;
     settings ? hold(std::move(*settings)) : report().set_not_understood(report().not_understood() + 1);
   }
+  if (directive.may_vote() && settings_) news_ |= std::exchange(settings_->timing.withholds_vote, false);
   if (directive.version().show() == runs().uid) report().set_answered(true);
 }
 
@@ -248,7 +251,7 @@ const proto::Copy* ShowClient::take(const proto::Copy& chunk) {
 LocalTime ShowClient::save(LocalTime now) {
   if (std::exchange(save_failed_, false)) save_after_ = now + kSaveRetry;
   const proto::KeeperState& kept = std::as_const(*this).report().keeper();
-  const bool lacks_settings = runs().version > 0 && !report().saved();
+  const bool lacks_settings = runs().version > 0 && (!report().saved() || disk_withholds_vote_ != withholds_vote());
   const bool lacks_copy = copy_.id().digest() != saved_copy_;
   const bool lacks_state =
       keeper_.promise().nonce() != kept.promise().nonce() || rank_of(keeper_.stamp()) != rank_of(kept.stamp());
@@ -263,7 +266,7 @@ LocalTime ShowClient::save(LocalTime now) {
   if (lacks_state) transaction[kKeeperKey] = to_stored(keeper_);
   if (lacks_state && (!kept.has_value() || keeper_.value().digest() != kept.value().digest()))
     transaction[kAcceptedKey] = to_stored(accepted_);
-  saving_ = {runs(), copy_.id(), keeper_};
+  saving_ = {runs(), copy_.id(), keeper_, withholds_vote()};
   outlet_.commit(std::move(transaction));
   return LocalTime::never();
 }
@@ -276,6 +279,7 @@ LocalTime ShowClient::attend(LocalTime now) {
     report().set_sequence(report().sequence() + 1);
     if (!in_service_since_ && report().answered() && !report().stands_by()) in_service_since_ = now - 1ns;
     report().set_in_service((now - in_service_since_.value_or(now)).count());
+    report().set_withholds_vote(withholds_vote() || (disk_withholds_vote_ && report().disk_works()));
     // A copy in memory is better than none.
     if (!report().disk_works() && report().copy().digest() != copy_.id().digest())
       *report().mutable_copy() = copy_.id();

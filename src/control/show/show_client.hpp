@@ -119,7 +119,10 @@ class ShowClient {
     ShowId settings;
     proto::CopyId copy;
     proto::KeeperState keeper;
+    bool withholds_vote = false;
   };
+
+  bool withholds_vote() const { return settings_ && settings_->timing.withholds_vote; }
 
   proto::ShowReport& report() { return std::get<proto::ShowReport>(message_); }
   const proto::ShowReport& report() const { return std::get<proto::ShowReport>(message_); }
@@ -150,6 +153,7 @@ class ShowClient {
   proto::Copy incoming_;
   std::uint64_t saved_copy_ = 0;  ///< its digest
   bool must_erase_settings_ = false;
+  bool disk_withholds_vote_ = false;
   std::optional<LocalTime> in_service_since_;
   std::uint64_t obeys_from_ =
       0;  ///< a directive that answers an earlier report is from before it last stopped or began

@@ -29,7 +29,7 @@ proto::RegisterRecord record_in(const Contents& store) {
 auto state_of(const proto::ShowReport& it) {
   return std::tuple(it.life(), it.node(), it.runs().digest(), it.answered(), it.stands_by(), it.saved(),
                     it.disk_works(), it.copy().digest(), it.receiving(), it.received(), it.keeper().promise().nonce(),
-                    rank_of(it.keeper().stamp()));
+                    rank_of(it.keeper().stamp()), it.withholds_vote());
 }
 
 StoredShow stored_show(const proto::ShowVersion& version) {

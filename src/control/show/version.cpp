@@ -100,6 +100,8 @@ proto::ShowReceipt closed(proto::ShowReceipt receipt, Outcome outcome) {
   receipt.clear_parts();
   receipt.clear_altered_streams();
   receipt.clear_switched_off();
+  receipt.clear_old_voters();
+  receipt.clear_old_voter_list();
   return receipt;
 }
 

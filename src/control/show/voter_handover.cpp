@@ -5,60 +5,70 @@
 #include "control/show/losses.hpp"
 
 namespace corvane::control {
+namespace {
 
-void VoterHandover::begin(ShowVersion version) {
-  if (is_under_way()) return;
-  version_ = version;
-  old_voters_.clear();
-  for (const Member& member : show_.members) {
-    if (member.removed || !member.has_settings()) continue;
-    const timing::Settings timing = show_.settings_of(member.node).timing;
-    if (!timing.voter) continue;
-    old_list_ = timing.voter_list;
-    const Box* box = boxes_.box_of(member.uid);
-    old_voters_.push_back({member.name, box ? std::optional(box->signer.holder) : std::nullopt});
+std::uint32_t voter_list_of(const CompiledShow& show) {
+  const auto is_host = [](const Member& it) { return !it.removed && it.has_settings(); };
+  const auto host = std::ranges::find_if(show.members, is_host);
+  return host == show.members.end() ? 0 : show.settings_of(host->node).timing.voter_list;
+}
+
+bool is_voter(const CompiledShow& show, const Member& member) {
+  return !member.removed && member.has_settings() && show.settings_of(member.node).timing.voter;
+}
+
+}  // namespace
+
+void note_old_voters(const CompiledShow& show, const CompiledShow& next, const BoxDirectory& boxes,
+                     proto::ShowReceipt& reset) {
+  if (voter_list_of(show) == voter_list_of(next)) return;
+  reset.set_old_voter_list(voter_list_of(show));
+  for (const Member& member : show.members) {
+    if (!is_voter(show, member)) continue;
+    const Box* box = boxes.box_of(member.uid);
+    proto::OldVoter& voter = *reset.add_old_voters();
+    voter.set_name(member.name);
+    voter.set_box(box ? box->signer.holder : holder_of(member.boxes.empty() ? member.name : member.boxes.front()));
   }
 }
 
-bool VoterHandover::has_left(const Voter& voter) const {
-  const auto says_it_is_off = [&](const proto::ShowReceipt& receipt) {
-    return receipt.version() >= version_ && covers(receipt.switched_off(), voter.name);
-  };
-  if (std::ranges::any_of(register_.running().receipts(), says_it_is_off)) return true;
-  const Box* box = voter.box ? boxes_.find(*voter.box) : nullptr;
-  if (box == nullptr) return false;
-  if (box->member == nullptr) return box->runs().version == 0;
-  return box->runs().version >= version_ && !(box->owes_save() && box->report.disk_works());
+bool VoterHandover::has_reset(const Box& box, const proto::ShowReceipt& reset) const {
+  return box.runs().version >= reset.version() && includes(register_.running().version(), box.runs());
 }
 
-bool VoterHandover::is_under_way() const {
-  if (old_voters_.empty() || id_of(register_.running()).version < version_) return false;
-  const auto left = std::ranges::count_if(old_voters_, [this](const Voter& it) { return has_left(it); });
-  return 2 * left < std::ssize(old_voters_);
+bool VoterHandover::has_left(const proto::OldVoter& voter, const proto::ShowReceipt& reset) const {
+  if (covers(reset.switched_off(), voter.name())) return true;
+  const Box* box = boxes_.find(voter.box());
+  if (box == nullptr) return false;
+  if (box->member == nullptr) return box->runs().version == 0;
+  return has_reset(*box, reset) && !(box->owes_save() && box->report.disk_works());
+}
+
+bool VoterHandover::is_under_way(const proto::ShowReceipt& reset) const {
+  if (reset.old_voters().empty() || ended_.contains(reset.request())) return false;
+  const auto left = std::ranges::count_if(reset.old_voters(), [&](const auto& it) { return has_left(it, reset); });
+  // A later reset may have gone back to the old voters.
+  return 2 * left < reset.old_voters_size() && voter_list_of(show_) != reset.old_voter_list();
 }
 
 bool VoterHandover::hear(const Box& box) {
-  if (old_voters_.empty() || id_of(register_.running()).version < version_) return false;
-  if (is_under_way()) return std::ranges::count(old_voters_, std::optional(box.signer.holder), &Voter::box) > 0;
-  old_voters_.clear();
-  return true;
-}
-
-bool VoterHandover::holds_back(const Box& box, const NodeSettings& settings) const {
-  if (!settings.timing.voter || settings.timing.voter_list == old_list_ || !is_under_way()) return false;
-  if (std::ranges::count(old_voters_, std::optional(box.signer.holder), &Voter::box) == 0) return true;
-  // A quorum of those that stay on as voters has left the old list too.
-  const auto has_left_for_good = [this](const Voter& voter) {
-    const Box* its = voter.box ? boxes_.find(*voter.box) : nullptr;
-    return has_left(voter) && !(its && its->has_place() && show_.settings_of(its->member->node).timing.voter);
-  };
-  const int quorum = settings.timing.voters / 2 + 1;
-  return 2 * (quorum + std::ranges::count_if(old_voters_, has_left_for_good)) < std::ssize(old_voters_);
+  bool has_ended = false;
+  for (const proto::ShowReceipt& reset : register_.running().receipts()) {
+    if (reset.old_voters().empty() || ended_.contains(reset.request())) continue;
+    // An earlier leader has seen it end, though the old voters may be off by now.
+    const bool votes = box.member && box.runs() == id_of(register_.running()) && !box.report.withholds_vote() &&
+                       is_voter(show_, *box.member);
+    if (votes || !is_under_way(reset)) has_ended |= ended_.insert(reset.request()).second;
+  }
+  return has_ended;
 }
 
 std::string VoterHandover::waits_for() const {
-  if (!is_under_way()) return {};
-  return std::ranges::find_if_not(old_voters_, [this](const Voter& it) { return has_left(it); })->name;
+  for (const proto::ShowReceipt& reset : register_.running().receipts()) {
+    if (!is_under_way(reset)) continue;
+    return std::ranges::find_if_not(reset.old_voters(), [&](const auto& it) { return has_left(it, reset); })->name();
+  }
+  return {};
 }
 
 }  // namespace corvane::control

@@ -1,49 +1,40 @@
-// Holds a reset back from its new voters until the old ones can no longer make a quorum without them.
+// Withholds the votes of a reset's new voters until the old ones can no longer make a quorum without them.
 #pragma once
 
-#include <optional>
+#include <set>
 #include <string>
-#include <vector>
 
 #include "control/show/box_directory.hpp"
 #include "control/show/register.hpp"
 
 namespace corvane::control {
 
+/// Notes in the receipt of a reset who has voted until now, if `next` has other voters. So any leader knows them.
+void note_old_voters(const CompiledShow& show, const CompiledShow& next, const BoxDirectory& boxes,
+                     proto::ShowReceipt& reset);
+
 /// A split may come at any moment of a reset. The old voters beyond it lock for as long as most of them lack the reset.
-/// So no quorum of the new voters may have it until half of the old ones do.
+/// So the new voters have no vote until half of the old ones have saved it. They play by it meanwhile.
 class VoterHandover {
  public:
   VoterHandover(const CompiledShow& show, const BoxDirectory& boxes, const Register& shared)
       : show_(show), boxes_(boxes), register_(shared) {}
 
-  /// The running show is about to be reset, in that version. An earlier handover that is unfinished goes on instead.
-  void begin(ShowVersion version);
-
-  /// True if it has just ended, or may let further voters go, because of what `box` has reported.
+  /// True if one has just ended, by what `box` has reported.
   bool hear(const Box& box);
 
-  /// Whether `box` must wait for these settings of the published version.
-  bool holds_back(const Box& box, const NodeSettings& settings) const;
-
-  /// An old voter that it waits for. Empty if there is none.
+  /// An old voter that the running version's voters wait for. Empty if they may vote.
   std::string waits_for() const;
 
  private:
-  struct Voter {
-    std::string name;
-    std::optional<Holder> box;  ///< unless it has never been heard
-  };
-
-  bool is_under_way() const;
-  bool has_left(const Voter& voter) const;
+  bool is_under_way(const proto::ShowReceipt& reset) const;
+  bool has_reset(const Box& box, const proto::ShowReceipt& reset) const;
+  bool has_left(const proto::OldVoter& voter, const proto::ShowReceipt& reset) const;
 
   const CompiledShow& show_;
   const BoxDirectory& boxes_;
   const Register& register_;
-  ShowVersion version_ = 0;
-  std::uint32_t old_list_ = 0;
-  std::vector<Voter> old_voters_;
+  std::set<RequestKey> ended_;  ///< the resets whose voters may have their votes already
 };
 
 }  // namespace corvane::control

@@ -548,9 +548,37 @@ void expect_one_lock_after_a_reset(std::string_view more_events) {
 
 TEST(AReset, GivesNoSecondLockInASplitThatComesBeforeTheOldVotersHaveIt) { expect_one_lock_after_a_reset(""); }
 
-// An open bug: see tests/bugs.
-TEST(AReset, DISABLED_GivesNoSecondLockInThatSplitThoughTheControllerRestarts) {
+TEST(AReset, GivesNoSecondLockInThatSplitThoughTheControllerRestarts) {
   expect_one_lock_after_a_reset(R"(, { at = "8.5s", for = "500ms", do = "power-off", node = "controller" })");
+}
+
+TEST(AReset, GivesNoSecondLockInThatSplitThoughTheEastLosesPowerAndItsStore) {
+  expect_one_lock_after_a_reset(
+      R"(, { at = "8.5s", for = "500ms", do = "power-off", node = "controller", disk = "empty" },
+                                     { at = "8.5s", for = "500ms", do = "power-off", node = ["gm-main", "east-1"] })");
+}
+
+TEST(AReset, IsPlayedByNewVotersThatWaitForAnOldOne) {
+  const std::string text = R"(
+    name = "Hall"
+    switch = [{ name = "core" }]
+    grandmaster = [{ name = "gm", switch = "core" }]
+    controller = [{ name = "controller", switch = "core" }]
+    device = [{ name = "box", kind = "stage-box", switch = "core", keeper = true },
+              { name = "amp-{1..2}", kind = "amplifier", switch = "core", keeper = true }]
+    stream = [{ name = "main", from = "box" }]
+    route = [{ stream = "main", to = "amp-*" }])";
+  const ShowFile other_voters(edited(text, R"("amplifier",)", R"("amplifier", voter = true,)"));
+  const Rehearsal run(plant(text), fmt::format(R"(
+    duration = "24s"
+    event = [{{ at = "5s", for = "10s", do = "cut", link = "gm.*", direction = "down", traffic = "control" }},
+             {{ at = "5s", do = "reset-show", file = "{}" }}])",
+                                               other_voters.path()));
+  const auto started = run.facts<evidence::RouteStarted>("amp-1");
+  ASSERT_EQ(started.size(), 2);
+  EXPECT_LT(started.back().when, TrueTime{} + 7s);
+  EXPECT_TRUE(stayed(run, "amp-1", LockState::locked, 21s, 24s));
+  EXPECT_EQ(run.facts<evidence::Told>("").back().outcome, control::Outcome::acknowledged);
 }
 
 TEST(AnApply, AddsNoVoterSoAnIslandOnOlderDisksIsTheOnlyPartThatLocks) {
