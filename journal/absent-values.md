@@ -15,7 +15,7 @@ A route's delay that equalled its device's counted as not named, since nothing r
 | Set every named delay at every apply | Not built. Applying the same file again would undo the crew's tuning. |
 | **Record that the file names it, and set it when the file begins to name it or changes it** | Chosen. The mark is stored only where the value equals the device's, so other shows and tables keep their bytes. |
 
-`show diff` lists a live delay that such an apply replaces. A show that 0.2.0 stored has no marks, so the first apply of a file that writes the device's own delay on a route sets that once.
+`show diff` lists a live delay that such an apply replaces. A show that 0.2.0 stored has no marks, so a delay that a file names on one of its routes [sets nothing](bugs/bug-same-file-resets-a-delay-after-an-upgrade.md).
 
 ## Senders
 

@@ -6,8 +6,8 @@
 
 **Cause.** 0.2.0 stored no mark for such a route, so the file seems to name the delay for the first time.
 
-**Fix.** None yet. The old show has the same bytes as a new one whose file named no delay, and there a delay that the file begins to name must be set. Setting it only for exports would break that rule. Marking the routes that name none would change every show's bytes. A version needs a new field which says that its marks are known.
+**Fix.** A show says whether its marks are known. If they are not, a route on which the file names the same delay gets a second kind of mark, which racks never see and which sets nothing. The first version's digest leaves the new field out, so a lost store is founded as before.
 
-**Test.** `test_the_same_file_leaves_the_crews_delay_after_an_upgrade`, which is expected to fail.
+**Test.** `test_the_same_file_leaves_the_crews_delay_after_an_upgrade`.
 
-**Cost.** None.
+**Cost.** Two fields in the show. If the first file after an upgrade really begins to name the device's own delay, that sets nothing, as in 0.2.0.

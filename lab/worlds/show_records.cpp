@@ -113,7 +113,7 @@ std::vector<evidence::Fact> ShowRecords::facts_of(const show::Show& version, evi
     for (const show::Meaning& meaning : file->meanings)
       facts.emplace_back(evidence::ShowMistake{key, meaning.numbered});
   }
-  for (const auto& [receiver, route, foreign_backup, pins_delay] : version.all_routes()) {
+  for (const auto& [receiver, route, foreign_backup, pins_delay, had_named_delay] : version.all_routes()) {
     const std::optional<NodeId> number = box_of(version.nodes[receiver], version);
     if (!number) continue;
     if (pins_delay) facts.emplace_back(evidence::ShowPinnedDelay{key, *number, route.output});

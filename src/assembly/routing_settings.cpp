@@ -430,6 +430,7 @@ std::uint64_t digest_of_first_file(Bytes document) {
   show::Show file = show::from_document(document).value();
   for (show::Stream& stream : file.streams) stream.wav.clear();
   for (show::Node& node : file.nodes) node.guest_clock = {};
+  file.knows_named_delays = false;
   return control::digest_of(control::encode(file));
 }
 

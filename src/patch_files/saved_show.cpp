@@ -121,6 +121,7 @@ Result<show::Show> show_in(const Backup& backup, const show::Show& running) {
     if (!stream.wav.empty()) find_wav(backup, running, stream);
   }
   if (!backup.knows_named_delays) {
+    saved->knows_named_delays = false;
     for (show::Route& route : saved->routes) route.pins_delay = false;
     for (show::ForeignRoute& foreign : saved->foreign_routes) foreign.route.pins_delay = false;
   }

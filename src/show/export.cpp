@@ -240,7 +240,8 @@ void list_route(Listing& out, const Show& show, const Route& route, const std::s
   out.put("channels", int{route.media.channels}, control::channels_of(route.media.stream) - route.media.first_channel);
   out.put("output", route.media.output + 1);
   // To an apply, a route that names no delay leaves its outputs the one that the crew gave them.
-  if (out.is_for_crew() || route.pins_delay || route.media.delay_samples != show.nodes[route.receiver].delay_samples)
+  if (out.is_for_crew() || route.pins_delay || route.had_named_delay ||
+      route.media.delay_samples != show.nodes[route.receiver].delay_samples)
     out.put("delay_samples", route.media.delay_samples);
   if (route.media.stream.dialect)
     out.put_lines("sdp", wire::write_sdp(media::describe_foreign(stream, route.media.stream)));

@@ -113,7 +113,7 @@ void assign_first_births(Show& show) {
     add(fmt::format("stream {} {} {} {} {}", it.name, it.media.birth, media::ssrc_of(it.media),
                     std::filesystem::path(it.wav_name).filename().string(), format_card_inputs(inputs[it.media.id])));
   }
-  for (const auto& [receiver, route, foreign_backup, pins_delay] : show.routes)
+  for (const auto& [receiver, route, foreign_backup, pins_delay, had_named_delay] : show.routes)
     add(fmt::format("route {} {} {} {} {}", route.stream.uid, route.first_channel, route.channels,
                     show.nodes[receiver].uid, route.output));
   const std::uint32_t birth = has_controller(show) ? birth_from(sum) : 0;

@@ -1,6 +1,7 @@
 #include "show/revise.hpp"
 
 #include <algorithm>
+#include <set>
 #include <unordered_set>
 #include <utility>
 
@@ -210,6 +211,20 @@ void move_routes(const Positions& nodes, const Positions& streams, Show& show) {
   assign_identities(show);
 }
 
+/// The same file must leave the crew's delays, though `current` may not have recorded which delays it names.
+void keep_unrecorded_delays(const Show& current, Show& next) {
+  const auto key_of = [](const Route& it) { return std::tuple(it.receiver, it.media.output, it.media.delay_samples); };
+  std::set<decltype(key_of({}))> unrecorded;
+  for (const Route& route : current.all_routes()) {
+    if (route.had_named_delay || (!current.knows_named_delays && !route.pins_delay)) unrecorded.insert(key_of(route));
+  }
+  const auto keep = [&](Route& route) {
+    if (unrecorded.contains(key_of(route))) route.had_named_delay |= std::exchange(route.pins_delay, false);
+  };
+  for (Route& route : next.routes) keep(route);
+  for (ForeignRoute& foreign : next.foreign_routes) keep(foreign.route);
+}
+
 template <class Thing>
 Positions erase_removed(std::vector<Thing>& things) {
   Positions positions;
@@ -317,6 +332,7 @@ Result<Show> revise(const Show& current, const Show& file, std::uint32_t birth) 
   if (const Result<> apart = check_box_names(current, next); !apart) return tl::unexpected(apart.error());
   keep_card_inputs(current, next);
   move_routes(nodes, streams, next);
+  keep_unrecorded_delays(current, next);
   return check_revision(current, file, nodes, streams, next).map([&] {
     choose_keepers(next);
     return std::move(next);

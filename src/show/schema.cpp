@@ -19,11 +19,12 @@ CORVANE_FIELDS(show::LeftCard, device, inputs);
 CORVANE_FIELDS(show::Stream, name, sender, media, wav, was, removed, wav_name, card_inputs, earlier_names,
                has_written_id, ssrc_offset, labels, restored_was, left_card, left_inputs, earlier_cards, feed,
                is_born_again);
-CORVANE_FIELDS(show::Route, receiver, media, foreign_backup, pins_delay);
+CORVANE_FIELDS(show::Route, receiver, media, foreign_backup, pins_delay, had_named_delay);
 CORVANE_FIELDS(show::ForeignRoute, name, route);
 CORVANE_FIELDS(show::Show, transport, groups, name, start, latency, rehearsal_latency, skew_window, stamp_noise, venue,
                surveyed, timing, nodes, links, streams, routes, foreign_routes, uid, was, any_address, latency_change,
-               dscp, is_wall_clock_rehearsal, has_kernel_stamps, voters_in_file, written_latency, has_our_switches);
+               dscp, is_wall_clock_rehearsal, has_kernel_stamps, voters_in_file, written_latency, has_our_switches,
+               knows_named_delays);
 
 CORVANE_CODEC(show::Show, show::proto::Show);
 

@@ -181,6 +181,8 @@ struct Route {
   media::Route media;
   std::string foreign_backup{};  ///< the name of its backup, if other gear sends that
   bool pins_delay = false;       ///< the file names its delay, though that is the device's too
+  /// The same, in place of `pins_delay`, if the file may have named it before that was recorded. So it sets nothing.
+  bool had_named_delay = false;
 };
 
 /// From a stream that other gear sends, which has no place in the show's list.
@@ -230,6 +232,8 @@ struct Show {
 
   std::optional<media::Transport> transport{};  ///< once the crew has used it. No file has it
   std::optional<PerLeg<wire::Ipv4>> groups{};   ///< the /16 of each leg's groups, if they are not the defaults
+
+  bool knows_named_delays = false;  ///< what 0.2.0 stored has no `pins_delay`
 
   wire::Marks marks() const { return dscp.value_or(wire::kDefaultMarks); }
 

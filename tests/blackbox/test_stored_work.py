@@ -5,7 +5,6 @@ from live import PATIENCE_S, eventually, sleep
 from patching import add, ask
 from product import as_file
 from test_migration import SAMPLES, final, plant_from
-from test_successor_clients import is_open, should
 
 pytestmark = pytest.mark.rig
 
@@ -62,15 +61,20 @@ def test_a_plant_and_its_backup_still_know_which_delays_were_named(tmp_path, los
         assert [it["delay_samples"] for it in api.get("/routes")["routes"]] == [0, 0, 96]
 
 
-@is_open
 def test_the_same_file_leaves_the_crews_delay_after_an_upgrade(tmp_path):
     def delays():
         return [it["delay_samples"] for it in api.get("/routes")["routes"]]
 
     with plant_from(tmp_path, "unmarked-delay/plant.tar.xz", "nothing", "unmarked-delay/show.toml") as (plant, api, _):
         assert delays() == [240]
-        ask(plant, "show", "apply", SAMPLES / "unmarked-delay/show.toml")
-        should(delays() == [240], delays())
+        named = SAMPLES / "unmarked-delay/show.toml"
+        for _ in range(2):
+            ask(plant, "show", "apply", named)
+            assert delays() == [240]
+        ask(plant, "show", "apply", as_file(named.read_text().replace(", delay_samples = 0", ""), tmp_path / "unnamed.toml"))
+        assert delays() == [240]
+        ask(plant, "show", "apply", named)
+        assert delays() == [0], "the file has begun to name it"
 
 
 @pytest.mark.parametrize("lost", ["nothing", "store"])

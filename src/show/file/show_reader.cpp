@@ -184,6 +184,7 @@ Show read_show(Table& top, const LoadOptions& options) {
   const WorkLimit limit;
   Draft draft{.is_for_apply = options.is_for_apply || options.sent_to != nullptr};
   read_settings(top, draft.show);
+  draft.show.knows_named_delays = true;
   draft.show.timing.grace = options.grace.value_or(draft.show.timing.grace);
   draft.show.is_wall_clock_rehearsal = options.wall_clock_rehearsal;
   const bool is_loosened = options.wall_clock_rehearsal && options.latency > draft.show.latency;
