@@ -20,7 +20,7 @@ Each verdict is by a model that did not write the change, and by reading, unless
 | The test of a restore onto an empty plant follows the new steps | Nobody checked |
 | The diff's test of a crew's delay: a written 0 now sets 0, and only a route that names none keeps it | It had pinned the bug of exports that lose a delay. Nobody checked |
 | Nights 581000488 and 9300021 left the expected failures | The first passes by chance, and its cause is not mended. The second holds again, and nobody traced why |
-| The test of a stream that claims PTP and is taken in as a feed waits for that feed to be timed | Looser: it had demanded that within the 3 s of `stream add`, which failed in 2 runs of 9 on a busy host, and in none of 8 on 0.2.0. That may be a regression, and is not traced. Nobody checked |
+| The test of a stream that claims PTP and is taken in as a feed waits for that feed to be timed | Looser: it had demanded that within the 3 s of `stream add`, which failed in 2 runs of 9 on a busy host, and in none of 8 on 0.2.0. [It was a regression](bugs/bug-feed-waited-on-a-ramp.md), and the test is strict again |
 | Night 580000871 moved from the checker's false alarms to the expected failures | Nobody checked. See below |
 
 ## Night 580000871

@@ -31,5 +31,5 @@ Of 120 seeds with five slips, one still has a gap, of 0.5 s.
 After a loss the place is a guess. If the lost packet then comes by the other leg and overlaps, one sample is erased, so that the splice is a reported gap.
 A wrong guess: that the rounded packets before the proof were harmless. They tilted the first fit by up to 1.4 ms, so the timing begins again.
 
-**Cost.** A sender of bursts gets a buffer of twice its burst, where it had one and a half, and starts up to 4 s later if its first ramp is steep. The second lane does not cover a feed whose timestamps are rounded.
+**Cost.** A sender of bursts gets a buffer of twice its burst, where it had one and a half. It also started up to 4 s later if its first ramp was steep, [which was of no use](bugs/bug-feed-waited-on-a-ramp.md). The second lane does not cover a feed whose timestamps are rounded.
 A sender that rounds, but shows no error for its first seconds, has one gap at its first. Each packet of a feed is hashed once, and each feed takes 256 kB more.

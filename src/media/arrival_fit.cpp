@@ -35,13 +35,10 @@ constexpr double kCrystals = 200e-6;
 /// The line under a sawtooth follows a ramp for two teeth. Least squares is believed if it is this much nearer 48 kHz.
 constexpr double kNearer = 20e-6;
 
-/// A feed does not start on a slope that will show within this long whether it is a ramp.
-constexpr double kLongestRamp = 4;
-
 /// A rate that has been proved so many times too far off is wrong, though the line rests on one ramp.
 constexpr double kBeyondDoubt = 1.5;
 
-/// A lag that rises by less than so many teeth may only have slipped.
+/// A lag that rises by less than so many times its spread may only have slipped.
 constexpr double kStraight = 6;
 
 /// The first ramps have shown the troughs by then.
@@ -89,7 +86,6 @@ void ArrivalFit::add(Point point, double burst) {
     return;
   }
   line_ = fit(newest(count_));
-  may_be_a_ramp_ = false;
   if (tooth_ == 0) forget_former_rate();
   tolerance_ = kLeastTolerance + kJittersTolerated * jitter();
   tooth_ == 0 ? follow_line(point) : follow_sawtooth(point);
@@ -117,7 +113,6 @@ void ArrivalFit::follow_sawtooth(Point last) {
     const double by_squares = slope_of(newest(count_));
     if (std::abs(by_squares - proved_rate_) + kNearer < std::abs(rate - proved_rate_)) rate = by_squares;
     if (!fits(rate)) rate = proved_rate_;
-    may_be_a_ramp_ = (std::abs(line_.slope - proved_rate_) - line_.slope_error) * kLongestRamp > tooth_;
   } else {
     if (!fits(rate)) rate = slope_of(newest(count_));
     while (!fits(rate) && count_ >= 2 * kFewestPoints) {
@@ -126,7 +121,7 @@ void ArrivalFit::follow_sawtooth(Point last) {
       line_ = fit(newest(count_));
     }
     const double rise = (rate - proved_rate_) * (last.time - points_.front().time);
-    const bool may_be_slips = rise > 0 && rise < kStraight * std::max(spread_about(rate), tooth_);
+    const bool may_be_slips = rise > 0 && rise < kStraight * spread_about(rate);
     if (may_be_slips) rate = std::clamp(by_line, proved_rate_ - kCrystals, proved_rate_ + kCrystals);
     if (!may_be_slips) proved_rate_ = rate;
   }
@@ -154,8 +149,7 @@ double ArrivalFit::spread_about(double rate) {
 }
 
 bool ArrivalFit::is_rate_within(double most) const {
-  return !may_be_a_ramp_ && (tooth_ == 0 || std::abs(proved_rate_) <= most) &&
-         std::abs(line_.slope) + line_.slope_error <= most;
+  return (tooth_ == 0 || std::abs(proved_rate_) <= most) && std::abs(line_.slope) + line_.slope_error <= most;
 }
 
 bool ArrivalFit::is_rate_beyond(double most) const {

@@ -96,7 +96,6 @@ class ArrivalFit {
   std::optional<Point> last_;
   double timer_seen_at_ = 0;
   double proved_rate_ = 0;        ///< by more than a tooth. Until then the sender is taken to be near 48 kHz
-  bool may_be_a_ramp_ = false;    ///< the line's slope, which is far from that
   double above_the_troughs_ = 0;  ///< the lag that was first seen, which it keeps
   std::array<Point, kMostPoints> hull_{};
   std::array<double, kMostPoints> sorted_{};

@@ -305,8 +305,7 @@ def test_a_stream_that_claims_ptp_and_is_taken_in_as_a_feed_is_refused_only_if_i
     relay = RELAY.replace("96, 0, stamp", "96, stamp // 77 % 2**16, stamp")
     plant.guest.start(sys.executable, "-c", slowed(relay) if drifts else relay)
     sdp = sdp_of_relay(hall.folder)
-    assert (added := plant.ask("stream", "add", "taken", "--from", "box", "--sdp", sdp)).returncode == 0, added.stdout + added.stderr
-    plant.box.await_that(lambda: "ppm" in plant.ask("stream", "list").stdout)
+    assert "ppm" in (added := plant.ask("stream", "add", "taken", "--from", "box", "--sdp", sdp)).stdout, added.stdout + added.stderr
     hall.pace.sleep(2)
     direct = plant.ask("route", "add", "relayed", "amp:3", "--sdp", sdp)
     assert ("takes in as taken" if drifts else "has only one leg") in direct.stdout + direct.stderr

@@ -86,6 +86,20 @@ TEST_P(SeededSenders, PlayWholeAtTheirTruePitchAndASteadyDelay) {
   }
 }
 
+TEST_P(SeededSenders, OfBurstsThatAreFarFromTheRateStartSoonAndPlayWhole) {
+  for (std::uint64_t seed = first(); seed < first() + kEach; ++seed) {
+    FeedBench bench(seed, {10ms, 320ms}, 100ms);
+    Random random(seed);
+    bench.far = {.ppm = one_of(random, {-8000.0, -4000.0, -2083.0, -1400.0, 1400.0, 2083.0, 4000.0, 8000.0}),
+                 .packets_in_burst = one_of(random, {3, 4, 10, 21})};
+    SCOPED_TRACE(describe(seed, bench.far));
+    bench.run_for(30s);
+    EXPECT_LT(bench.began.value_or(1h), 1s);
+    EXPECT_EQ(bench.missing, 0);
+    EXPECT_LT(bench.worst_click, 10 * kClick);
+  }
+}
+
 TEST_P(SeededSenders, WhoseClockChangesAreFollowedWithinOnePerCentAndSilentBeyond) {
   for (std::uint64_t seed = first(); seed < first() + kEach; ++seed) {
     FeedBench bench(seed, {10ms, 320ms}, seed % 2 == 0 ? 30ms : 300ms);
