@@ -71,7 +71,7 @@ MediaLane::MediaLane(const Parts& parts, const ThreadRecords& records)
 void MediaLane::set_standby(MediaLane& standby) {
   standby_ = &standby;
   // A sound card or a program brings work at times of its own, so the standby then takes every turn.
-  tells_standby_ = sound_card_ == nullptr && ports_ == nullptr;
+  keeps_schedule_ = standby.keeps_schedule_ = sound_card_ == nullptr && ports_ == nullptr;
   standby.is_standby_ = true;
   standby.sound_card_ = nullptr;
 }
@@ -141,14 +141,15 @@ bool MediaLane::wait() {
   const bool resting = rest_ends != LocalTime::never();
   const LocalTime wakes_at = std::min({due_, rest_ends, now() + kLongestSleep});
   expected_rest_ = resting && pacer_.is_leisurely() ? wakes_at - now() + kLateWake : 0ns;
-  if (tells_standby_) standby_->schedule_.note_sleep(now(), wakes_at, resting && pacer_.is_leisurely());
+  if (standby_ != nullptr && !is_behind_)
+    standby_->schedule_.note_sleep(now(), wakes_at, resting && pacer_.is_leisurely());
   watched_.assign(1, wake_.to_watch());
   TrueTime until = witness_.now() + (wakes_at - now());
   for (const Leg leg : kLegs) {
     if (!resting) until = std::min(until, legs_[leg]->watch(watched_));
   }
   const bool is_watching = watched_.size() > 1;
-  if (tells_standby_ && pacer_.is_leisurely() && !is_watching && wakes_at < now() + kLongestSleep) set_alarms(until);
+  if (keeps_schedule_ && pacer_.is_leisurely() && !is_watching && wakes_at < now() + kLongestSleep) set_alarms(until);
   forecast_.clear();
   if (!is_watching && until - witness_.now() > kColdAfter) make_forecast();
   if (is_watching) wait_for(watched_, until - machine_now());
@@ -182,7 +183,7 @@ void MediaLane::make_forecast() {
   inputs_.forecast(forecast_);
   converters_.forecast(forecast_);
   records_.forecast_next(forecast_);
-  if (tells_standby_) forecast_.will_use(standby_->schedule_);
+  if (standby_ != nullptr) forecast_.will_use(standby_->schedule_);
   task_->forecast(forecast_);
 }
 
@@ -218,11 +219,11 @@ void MediaLane::stand_by() {
   move_to(machine_now());
   turn_due_ = std::min(turn_due_, now() + kLongestSleep);
   if (now() >= turn_due_ || (next_alarm() <= witness_.now() && is_first_lane_overdue())) {
-    // A first lane that has set its alarm again has caught up, so this turn reads the last that it may have lost.
-    const bool is_last = is_covering_ && next_alarm() > witness_.now();
+    // Asked first, so that one more turn reads all that a first lane may have lost as it came back.
+    const bool has_stalled = schedule_.is_later_than(kShortestStall, now());
     take_turn(true);
     look_interval_ = std::min(due_ - now(), kLongestSleep);
-    is_covering_ = task_->is_covering() && (look_interval_ <= 0ns || !is_last);
+    is_covering_ = has_stalled || (is_covering_ && look_interval_ <= 0ns);
     turn_due_ = look_interval_ > 0ns && !is_covering_ && !is_held_ ? now() + kLongestSleep : now();
     return;
   }
@@ -231,6 +232,7 @@ void MediaLane::stand_by() {
 }
 
 bool MediaLane::is_first_lane_overdue() {
+  if (!keeps_schedule_) return true;
   TrueTime oldest = TrueTime::never();
   for (const Leg leg : kLegs) {
     const std::optional<TrueTime> left = legs_[leg]->oldest_left_by_first_lane();

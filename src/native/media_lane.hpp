@@ -154,7 +154,7 @@ class MediaLane final : public platform::MediaThread,
   platform::WakeGrid grid_;
   MediaLane* standby_ = nullptr;
   bool is_standby_ = false;
-  bool tells_standby_ = false;        ///< of its schedule
+  bool keeps_schedule_ = false;       ///< the first of two lanes has no work that `schedule_` does not show
   platform::LaneSchedule schedule_;   ///< a standby's copy, which the first lane writes
   Duration look_interval_{};          ///< of a standby, as its engine last asked
   LocalTime turn_due_;                ///< of a standby, even if it is not needed
@@ -163,7 +163,7 @@ class MediaLane final : public platform::MediaThread,
   bool has_unrun_batch_ = false;
   bool is_behind_ = false;    ///< the first lane is reading `backlog_`
   bool is_held_ = false;      ///< by `hold_`, with nothing else to read
-  bool is_covering_ = false;  ///< see platform::MediaTask
+  bool is_covering_ = false;  ///< the first lane has stalled, and may lose packets unread
   TrueTime turn_began_;       ///< the last reading of the clock before this turn
   TrueTime stalled_after_;
   MediaLeg::Limit limit_;

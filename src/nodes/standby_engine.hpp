@@ -30,7 +30,6 @@ class StandbyEngine final : public platform::MediaTask, private media::StandbyPl
   void foresee(std::span<const Bytes> payloads) override { player_.foresee(payloads); }
   LocalTime run() override;
   platform::Hold hold() override;
-  bool is_covering() const override { return player_.clock().local_now() < takeover_ends_ + 2 * interval(); }
   void send_on(const platform::WakeGrid& grid) override { grid_ = grid; }
 
   // For control.

@@ -37,8 +37,10 @@ class LaneSchedule {
 
   /// For the standby. `has_unread` is whether a packet has arrived that the first lane has yet to finish with.
   bool is_overdue(LocalTime now, bool has_unread) const {
-    return wakes_at_.get() + kOverdue < now || (has_unread && rests_until_.get() + kOverdue < now);
+    return is_later_than(kOverdue, now) || (has_unread && rests_until_.get() + kOverdue < now);
   }
+
+  bool is_later_than(Duration lateness, LocalTime now) const { return wakes_at_.get() + lateness < now; }
 
   /// For a standby that has found the first lane on time: it looks again within `interval`, or within two long rests.
   /// A look just after the first lane's turn finds a stall soonest.

@@ -66,9 +66,6 @@ class MediaTask {
   /// After begin_turn(): the lane has read nothing since `from`.
   virtual void note_stall(LocalTime /*from*/) {}
 
-  /// True of a standby that has lately done the first lane's work. That lane may then have lost packets unread.
-  virtual bool is_covering() const { return false; }
-
   /// The turn after this one comes within `rest` in any case, so what can be done early need not ask for its own.
   virtual void expect_rest(Duration /*rest*/) {}
 

@@ -98,6 +98,21 @@ TEST(ALongStall, OfTheFirstLaneAloneLosesNothingAndReportsNothing) {
   }
 }
 
+// A standby that looks more often than the first lane rests finds no packet that has waited for long.
+TEST(ALongStall, EndsWithNoLossAtAnyLatencyAndInstant) {
+  for (const Duration latency : {10ms, 20ms, 30ms, 100ms}) {
+    for (Duration stall = 500ms; stall < 506ms; stall += 1700us) {
+      expect_no_difference({.latency = latency,
+                            .lanes = 2,
+                            .length = 1200ms,
+                            .has_small_rings = true,
+                            .stalled = Night::kFirstLane,
+                            .stall_at = 300ms,
+                            .stall = stall});
+    }
+  }
+}
+
 TEST(AStalledControl, HoldsNoPacketForLongerThanItCanWait) {
   const Outcome got =
       play({.change = cue_of_another_source, .length = 2s, .stalled = Night::kControl, .stall_at = 400ms, .stall = 1s});
