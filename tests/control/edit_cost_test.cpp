@@ -46,6 +46,23 @@ TEST_F(EditCost, AMuteIsNotPutOffWithAnEdit) {
   EXPECT_TRUE(RouteClient::stored_table(model.node(0).disk.contents, "").value().receipt(key_of(mute.id)));
 }
 
+TEST_F(EditCost, ARecallIsSyncedOnceAsItIsArmedAndOnceWithItsProof) {
+  ask(SaveScene{"encore", {}, std::vector{add(0, 2, 1), add(1, 2, 2)}});
+  syncs = 0;
+  EXPECT_EQ(ask(RecallScene{"encore"}, 1s).outcome, Outcome::acknowledged);
+  EXPECT_EQ(syncs, 2);
+}
+
+TEST_F(EditCost, ARecallThatFindsNoProofIsSavedAllTheSame) {
+  ask(SaveScene{"encore", {}, std::vector{add(0, 2, 1)}});
+  model.silent_streams = {1};
+  const Reply reply = ask(RecallScene{"encore"}, 1ms);
+  model.run_for(media::time_of(reply.at.value()) + EditWindow::kLengthForScene + 10ms - model.show_time());
+  EXPECT_EQ(RouteClient::stored_table(model.node(0).disk.contents, "").value().outputs(),
+            model.node(0).agent->table().outputs());
+  EXPECT_EQ(playing(0), Feeds{stereo(2, 1)});
+}
+
 TEST_F(EditCost, ARecallWakesARackWhoseEngineRestsOnlyAFewTimes) {
   ask(SaveScene{"encore", {}, std::vector{add(0, 0, 0), add(0, 2, 1), add(1, 2, 2)}});
   Model::Node& rack = model.node(0);

@@ -21,6 +21,9 @@ class EditWindow {
            std::ranges::none_of(op.patch().edits(), is_setting);
   }
 
+  /// A scene's proof may take four rests of a lane, which is not hurried while the whole plant switches.
+  static constexpr Duration kLengthForScene = 40ms;
+
   void open(LocalTime now) { ends_ = now + kLength; }
   bool is_open(LocalTime now) const { return now < ends_; }
 
@@ -29,6 +32,12 @@ class EditWindow {
   void hold(const Table& table, bool was_holding) {
     held_ = table.stamp();
     if (!was_holding) held_until_ = ends_;
+  }
+
+  /// The same for a scene that has just fired, with no window.
+  void hold_scene(const Table& table, LocalTime now) {
+    held_ = table.stamp();
+    held_until_ = now + kLengthForScene;
   }
 
   /// Any other change of the table ends the wait, and a proof is one.

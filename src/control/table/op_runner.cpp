@@ -159,7 +159,7 @@ void OpRunner::note_taken(const proto::Op& op, const OutputsGivenWay& gave_way, 
   awaits_proof ? changes_.note_unproved_edit(change, now) : changes_.note(change);
 }
 
-void OpRunner::fire_cues_until(media::SampleTime sample) {
+void OpRunner::fire_cues_until(media::SampleTime sample, std::optional<LocalTime> now) {
   while (table_.has_rows(Kind::kCue)) {
     if (switcher_.last().serial == 0) changes_.name_new_streams();
     wait_.before_cue(table_, sample);
@@ -170,7 +170,10 @@ void OpRunner::fire_cues_until(media::SampleTime sample) {
       cue.set_provisional(true);
       table_.put(cue);
     }
-    changes_.note({.cause = TableCause::fired, .key = *request, .done = true});
+    const TableChange change{.cause = TableCause::fired, .key = *request, .done = true};
+    const proto::Receipt* open = table_.receipt(*request);
+    const bool is_scene = open && open->result() == proto::Receipt::PENDING && !open->revocable();
+    now && is_scene ? changes_.note_fired_scene(change, *now) : changes_.note(change);
     const proto::Receipt* receipt = table_.receipt(*request);
     if (!receipt || receipt->at() > switcher_.last().cues_until.n) player_.follow_soon();
     player_.prove_soon();

@@ -15,7 +15,8 @@ class OpRunner {
 
   /// Takes from the inbox all that may run now. Returns when the next may.
   LocalTime run(LocalTime now, std::optional<media::SampleTime> sample);
-  void fire_cues_until(media::SampleTime sample);
+  /// With `now`, a scene's save may wait for its proof.
+  void fire_cues_until(media::SampleTime sample, std::optional<LocalTime> now = {});
   /// Returns whether that is news.
   bool note_time(bool is_provisional) { return std::exchange(is_time_provisional_, is_provisional) != is_provisional; }
 

@@ -157,7 +157,7 @@ LocalTime RouteClient::run(LocalTime now, const std::optional<Timeline>& clock) 
   if (!changes_.are_held(now)) {
     if (switcher_.take_leave()) health_.hurry();
     if (switcher_.take_change()) health_.note_switch(now);
-    if (inbox_.is_new() && !table_.open_receipts().empty()) health_.refresh(now);
+    if (inbox_.is_new() && has_unproved_change(table_)) health_.refresh(now);
   }
   next_run_ = std::min(next_run_, health_.run(now, clock));
   next_run_ = std::min(next_run_, report(now));
@@ -171,7 +171,7 @@ LocalTime RouteClient::follow_table(LocalTime now, std::optional<media::SampleTi
   if (sample && !is_confirmed() && !inbox_.ops().empty() && !inbox_.is_held(inbox_.ops().front()))
     runner_.fire_cues_until(*sample);
   if (const std::optional<LocalTime> until = start_up_.wait(now, sample.has_value())) return *until;
-  if (sample) runner_.fire_cues_until(*sample);
+  if (sample) runner_.fire_cues_until(*sample, now);
   player_.follow_table();
   return LocalTime::never();
 }

@@ -652,6 +652,13 @@ bool must_follow(const Table& table, const proto::Op& op, const std::vector<bool
   return lists_any(claimed, outputs);
 }
 
+bool has_unproved_change(const Table& table) {
+  return std::ranges::any_of(table.open_receipts(), [&](RequestKey request) {
+    const proto::Cue* cue = table.cue(request);
+    return !cue || cue->fired() > 0;
+  });
+}
+
 OutputsGivenWay gives_way_at(const Table& table, const proto::Op& op) {
   if (!op.has_show() || !patches_file_routes(table.show(), op)) return {};
   const LaterChanges later = later_changes(table, table.show(), op, table.outputs_before(rank_of(table, op)));

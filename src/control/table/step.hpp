@@ -61,6 +61,9 @@ Outputs outputs_of(const Table& table, const proto::Share& share);
 /// The outputs that `op` would set, before or after the cues for the earliest safe sample.
 std::vector<bool> outputs_set_by(const Table& table, const proto::Op& op);
 
+/// An armed change needs no proof until it has switched.
+bool has_unproved_change(const Table& table);
+
 /// Whether it matters that `op`, which would set `outputs`, runs only after that armed cue.
 bool must_follow(const Table& table, const proto::Op& op, const std::vector<bool>& outputs, const proto::Cue& cue);
 

@@ -33,14 +33,6 @@ bool either_source(const media::Route& route, const auto& test) {
   return test(route.stream) || (route.backup && test(route.backup->stream));
 }
 
-/// An armed change needs no proof until it has switched.
-bool has_unproved_change(const Table& table) {
-  return std::ranges::any_of(table.open_receipts(), [&](RequestKey request) {
-    const proto::Cue* cue = table.cue(request);
-    return !cue || cue->fired() > 0;
-  });
-}
-
 }  // namespace
 
 void Switcher::follow(const Table& table) {
@@ -89,7 +81,7 @@ LocalTime Switcher::run(LocalTime now, const std::optional<Timeline>& clock) {
                                             {}, &Armed::at);
   playout_.expect_patch(cue != armed_.end() ? std::optional(cue->at) : std::nullopt);
   if (held_.serial != last_.serial)
-    next = std::min(next, std::max(clock->local_time(media::time_of(last_.from)), next_look(now)));
+    next = std::min(next, next_look(std::max(clock->local_time(media::time_of(last_.from)) - 1ms, now)));
   return std::min(next, prove(now));
 }
 
@@ -125,7 +117,7 @@ LocalTime Switcher::advance(LocalTime now, const Timeline& clock) {
     if (!ready && (to_cue > kCueLatest || !has_joined))
       return std::min(next_look(now), now + std::max<Duration>(to_cue - kCueLatest, 1ms));
     patch(cue->at, now);
-    return next_look(now);
+    return cue + 1 == armed_.end() && awaited_.empty() ? LocalTime::never() : next_look(now);
   }
   if (table_is_new() || to_cue <= 0ns || has_awaited_stream_come(now)) {
     join(earliest, now);

@@ -35,6 +35,12 @@ void TableChanges::note_step_of_edit(TableChange change, LocalTime now) {
   if (may_hold) window_.hold(table_, was_holding);
 }
 
+void TableChanges::note_fired_scene(TableChange change, LocalTime now) {
+  const bool may_hold = attachment_.is_as_at_snapshot();
+  note(change);
+  if (may_hold) window_.hold_scene(table_, now);
+}
+
 void TableChanges::note_new_table(TableCause cause) {
   tell({cause});
   driver_.note_change();

@@ -29,6 +29,8 @@ class TableChanges {
   void note_unproved_edit(TableChange change, LocalTime now);
   /// The same, for a later step of such an edit.
   void note_step_of_edit(TableChange change, LocalTime now);
+  /// The same, for a cue for the earliest safe sample that has fired. Its save may wait for its proof too.
+  void note_fired_scene(TableChange change, LocalTime now);
   /// The whole table has been replaced.
   void note_new_table(TableCause cause);
 
