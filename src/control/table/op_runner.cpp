@@ -173,7 +173,7 @@ void OpRunner::fire_cues_until(media::SampleTime sample, std::optional<LocalTime
     const TableChange change{.cause = TableCause::fired, .key = *request, .done = true};
     const proto::Receipt* open = table_.receipt(*request);
     const bool is_scene = open && open->result() == proto::Receipt::PENDING && !open->revocable();
-    now && is_scene ? changes_.note_fired_scene(change, *now) : changes_.note(change);
+    now&& is_scene ? changes_.note_fired_scene(change, *now) : changes_.note(change);
     const proto::Receipt* receipt = table_.receipt(*request);
     if (!receipt || receipt->at() > switcher_.last().cues_until.n) player_.follow_soon();
     player_.prove_soon();
