@@ -5,6 +5,7 @@
 #include "installed/collector.hpp"
 #include "installed/host_threads.hpp"
 #include "installed/profiler.hpp"
+#include "installed/shared_doubt.hpp"
 #include "installed/switch_mover.hpp"
 #include "rig/plant_requests.hpp"
 #include "rig/stall_watch.hpp"
@@ -32,8 +33,8 @@ class Launcher {
         clock_(plant.clock()),
         board_(parts_.show.nodes.size()),
         collector_(plant, recorder, board_),
-        conductor_(parts_.show, parts_.scenario, parts_.options.seed, plant,
-                   recorder ? recorder->conductor() : unrecorded_, parts_.crew.intercom),
+        faults_(plant, recorder ? recorder->conductor() : unrecorded_),
+        conductor_(parts_.show, parts_.scenario, parts_.options.seed, plant, faults_, parts_.crew.intercom),
         memory_(parts_.show.nodes.size() + 1),
         stalls_(parts_.cores.all, rig::RigClock(rig::host_now()), watch_interval(parts_.show)),
         requests_({parts_.show, plant, conductor_, board_, [this] { return measure(clock_.now()); },
@@ -125,6 +126,7 @@ class Launcher {
   rig::LatestStatus board_;
   Collector collector_;
   Unrecorded unrecorded_;
+  SharedDoubt faults_;
   worlds::Conductor conductor_;
   rig::MemoryGauge memory_;
   rig::StallWatch stalls_;

@@ -198,9 +198,7 @@ void NativePlant::power_on(NodeId id, const physics::PowerUp& power_up) {
   header.store = {power_up.disk, physics::draws(parts_.options.seed, Draw::disk, id, power_up.life)};
   node.channel.orders().read([](Bytes /*for the last boot*/) {});
 
-  // The node has no process, so its lanes have ended.
-  for (std::size_t thread = 1; thread < native::kMostThreads; ++thread)
-    rig::RecordWriter(node.channel.evidence(thread)).write(evidence::progress_mark(TrueTime::never()));
+  node.channel.end_lanes();
   rig::RecordWriter(node.channel.evidence(0)).write({native::machine_now(), evidence::Boot{}});
 
   const Role role = parts_.show.nodes[id].role;
@@ -372,6 +370,7 @@ void NativePlant::finish() {
       }
       const bool has_succeeded = !needs_process(id) || (has_ended && node.child->has_succeeded());
       node.child.reset();
+      node.channel.end_lanes();
       if (node.has_power && has_succeeded) node.ended = clock_.now();
     }
   }

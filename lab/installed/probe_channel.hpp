@@ -7,6 +7,7 @@
 #include <bitset>
 
 #include "assembly/controller_services.hpp"
+#include "evidence/packet_runs.hpp"
 #include "installed/turn_times.hpp"
 #include "native/node_log.hpp"
 #include "os/scheduling.hpp"
@@ -114,7 +115,7 @@ class ProbeChannel {
   Header& header() const { return *reinterpret_cast<Header*>(memory_.bytes().data()); }
 
   /// Each message is a NodeOrder. Some may be waiting when the process starts.
-  rig::Ring orders() const { return rig::Ring(memory_.bytes().first(kOrdersEnd).subspan(kTimesEnd)); }
+  rig::Ring orders() const { return rig::Ring(memory_.bytes().first(kOrdersEnd).subspan(kRunsEnd)); }
 
   /// Of one thread. A process of switches has them in its first channel, as thread 0.
   TurnTimes& turn_times(std::size_t thread) const {
@@ -130,6 +131,20 @@ class ProbeChannel {
   /// there is no process, and writes each Boot and End.
   rig::Ring evidence(std::size_t thread) const { return long_ring(thread); }
 
+  /// What a lane has not yet written to evidence().
+  evidence::PacketRuns& runs(std::size_t thread) const {
+    return *reinterpret_cast<evidence::PacketRuns*>(&memory_.bytes()[kTimesEnd + thread * kRunsBytes]);
+  }
+
+  /// For the launcher, while there is no process: writes what the lanes have left, and that they have ended.
+  void end_lanes() const {
+    for (std::size_t thread = 1; thread < native::kMostThreads; ++thread) {
+      evidence::RecordWriter writer(evidence(thread));
+      runs(thread).finish({writer, &writer.ring()});
+      writer.write(evidence::progress_mark(TrueTime::never()));
+    }
+  }
+
   /// From a switch. Each message is a HostHarm.
   rig::Ring host_harms() const { return long_ring(native::kMostThreads); }
 
@@ -143,7 +158,10 @@ class ProbeChannel {
   /// A ring takes memory only as far as it fills.
   static constexpr std::size_t kTimesEnd = 1 << 18;
   static_assert(sizeof(Header) + native::kMostThreads * sizeof(TurnTimes) <= kTimesEnd);
-  static constexpr std::size_t kOrdersEnd = kTimesEnd + (1 << 20);
+  static constexpr std::size_t kRunsBytes = 1 << 19;
+  static_assert(sizeof(evidence::PacketRuns) <= kRunsBytes);
+  static constexpr std::size_t kRunsEnd = kTimesEnd + native::kMostThreads * kRunsBytes;
+  static constexpr std::size_t kOrdersEnd = kRunsEnd + (1 << 20);
   static constexpr std::size_t kLongRings = native::kMostThreads + 3;
 
   explicit ProbeChannel(SharedMemory memory) : memory_(std::move(memory)) {}

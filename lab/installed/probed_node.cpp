@@ -31,11 +31,15 @@ class ChannelProbe final : public native::Probe {
         names_(channel.names()) {
     for (std::size_t thread = 0; thread < native::kMostThreads; ++thread) {
       records_.emplace_back(channel.evidence(thread));
+      runs_.push_back(&channel.runs(thread));
       timers_.push_back(channel.turn_timer(thread));
     }
   }
 
   evidence::Sink& records(std::size_t thread) override { return records_[thread]; }
+  std::pair<evidence::PacketRuns*, const MessageRing*> runs(std::size_t thread) override {
+    return {runs_[thread], &records_[thread].ring()};
+  }
   const native::OwnShow& hardware() const override { return hardware_; }
   bool wants_samples() const override { return header_.wants_samples; }
   const native::Crystal* crystal() override { return modelled_ ? &modelled_->crystal() : nullptr; }
@@ -88,6 +92,7 @@ class ChannelProbe final : public native::Probe {
   rig::Ring orders_;
   rig::Ring names_;
   std::vector<rig::RecordWriter> records_;
+  std::vector<evidence::PacketRuns*> runs_;
   std::vector<std::optional<TurnTimer>> timers_;
   bool has_booted_ = false;
   bool is_placed_ = false;  ///< control is

@@ -59,6 +59,9 @@ class MessageRing {
            std::max(read, shared_->fresh_start.load(std::memory_order_relaxed));
   }
 
+  /// For the writer: a count that grows with each message, in the same instant as that is published.
+  std::uint64_t written() const { return shared_->written.load(std::memory_order_relaxed); }
+
   /// For a writer that drops a message itself.
   void count_lost() { shared_->lost.fetch_add(1, std::memory_order_release); }
 

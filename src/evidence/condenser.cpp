@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "evidence/runs.hpp"
 #include "media/cadence.hpp"
 
 namespace corvane::evidence {
@@ -19,36 +20,13 @@ static_assert(kPromisedSkew % kBand == 0ns, "no run may straddle the promise's l
 
 bool same_band(Duration a, Duration b) { return (a - 1ns) / kBand == (b - 1ns) / kBand; }
 
-// Each extend() adds `next` to `run` if it carries straight on from it.
-
-bool extend(Captured& run, const Captured& next) {
-  if (next.first != run.first + run.packets) return false;
-  run.packets += next.packets;
-  return true;
-}
+using evidence::extend;
 
 bool extend(Played& run, const Played& next) {
-  const bool alike = next.stream == run.stream && next.channels == run.channels &&
-                     next.first_channel == run.first_channel && next.outcome == run.outcome &&
-                     next.unlocked == run.unlocked && next.singled_out == run.singled_out &&
-                     next.displacement == run.displacement && (!run.singled_out || same_band(run.ready, next.ready));
-  if (!alike || next.stamp != run.stamp + run.samples || next.fire != run.fire + run.samples) return false;
+  const bool alike = next.singled_out == run.singled_out && (!run.singled_out || same_band(run.ready, next.ready));
+  if (!alike || !follows(run, next)) return false;
   run.samples += next.samples;
   run.ready = std::max(run.ready, next.ready);
-  return true;
-}
-
-bool extend(Shown& run, const Shown& next) {
-  const bool alike = next.stream == run.stream && next.outcome == run.outcome && next.unlocked == run.unlocked &&
-                     next.displacement == run.displacement;
-  if (!alike || next.first != run.first + run.packets || next.fire - next.stamp != run.fire - run.stamp) return false;
-  run.packets += next.packets;
-  return true;
-}
-
-bool extend(media::Gap& run, const media::Gap& next) {
-  if (next.stream != run.stream || next.cause != run.cause || next.first != run.first + run.packets) return false;
-  run.packets += next.packets;
   return true;
 }
 
@@ -151,7 +129,24 @@ void Condenser::close(Run<Kind>& run) {
 void Condenser::take(const Captured& captured) { add(captured_[captured.stream], captured); }
 
 void Condenser::take(const Played& played) {
+  if (played.ready_fall_ns > 0) return add_late_packets(played);
   if (!pairs_.hold(now_, played)) add_played(now_, played);
+}
+
+// A lane that catches up does so at an even pace. Each piece is as fine as a tally's bucket.
+void Condenser::add_late_packets(const Played& run) {
+  const std::int64_t packets = run.late_packets;
+  const std::int64_t samples = run.samples / packets;
+  const Duration step = std::max(Duration{run.ready_fall_ns} / (packets - 1), 1ns);
+  for (std::int64_t first = 0, count = 0; first < packets; first += count) {
+    Played piece = run;
+    piece.ready = run.ready - first * step;
+    count = std::clamp<std::int64_t>(piece.ready / 64 / step + 1, 1, packets - first);
+    piece.stamp = run.stamp + first * samples;
+    piece.fire = run.fire + first * samples;
+    piece.samples = static_cast<std::uint32_t>(count * samples);
+    add_played(now_, piece);
+  }
 }
 
 void Condenser::release_pairs(TrueTime now) {
@@ -184,10 +179,10 @@ void Condenser::take(const media::Gap& gap) {
 bool Condenser::tally(TrueTime given, const Played& played) {
   if (played.outcome == Outcome::late) return false;
   if (played.ready > slowest_undoubted_) {
-    if (doubt_.covers(given)) return false;
+    if (!played.is_tallied && doubt_.covers(given)) return false;
     slowest_undoubted_ = played.ready;
   }
-  ready_.add(played.ready);
+  if (!played.is_tallied) ready_.add(played.ready);
   return true;
 }
 

@@ -14,7 +14,7 @@
 
 namespace corvane::evidence {
 
-/// A run is dated when it is closed, which is no later than this after its first packet.
+/// A run is dated when it is closed, which is no later than this after its first record.
 inline constexpr Duration kLongestRun = 4s;
 
 /// Counters are written this often: finely enough to draw a short run, and seldom enough to keep a long one small.
@@ -58,6 +58,7 @@ class Condenser final : public Sink {
   void take(const RouteStopped& route);
   void take(const RouteStarted& route);
   void take(const Tapped&) {}
+  void take(const ReadyTally& tally) { ready_.add(tally.ready, tally.packets); }
   void take(const Harmed& harmed);
   void take(const timing::ClockStatus& status);
   void take(const PortCounters& counters);
@@ -71,6 +72,7 @@ class Condenser final : public Sink {
 
   media::PacketNumber first_packet(StreamId stream, media::SampleTime from) const;
   void add_played(TrueTime given, const Played& played);
+  void add_late_packets(const Played& run);
   void release_pairs(TrueTime now = TrueTime::never());
   bool tally(TrueTime given, const Played& played);
   bool continues(const Harmed& run, const Harmed& next) const;

@@ -17,6 +17,7 @@ class Doubt final : public Sink {
 
   /// Safe from any thread.
   bool covers(TrueTime at) const { return at.ns < until_.load(std::memory_order_relaxed); }
+  TrueTime until() const { return {until_.load(std::memory_order_relaxed)}; }
 
  private:
   static Duration holdup_of(const show::LinkFault& fault);

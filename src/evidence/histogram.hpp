@@ -40,7 +40,6 @@ class Histogram {
     total_ = 0;
   }
 
- private:
   /// 64 to each octave, counted in units of about a microsecond.
   static std::size_t bucket_of(Duration value) {
     const auto units = static_cast<std::uint64_t>(std::max<std::int64_t>(value.count(), 0)) >> 10;
@@ -48,6 +47,7 @@ class Histogram {
     return octave * 64 + (units >> octave);
   }
 
+ private:
   std::vector<ReadyTally> buckets_;
   std::uint64_t total_ = 0;
 };

@@ -19,6 +19,8 @@ class RecordWriter final : public Sink {
   /// False if there was no room.
   bool push(const Record& record);
 
+  const MessageRing& ring() const { return ring_; }
+
   void foresee(Forecast& forecast) const { ring_.foresee_writing(forecast, 0); }
   void forecast(Forecast& forecast, std::size_t records) const override {
     forecast.will_use(*this);

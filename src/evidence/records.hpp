@@ -80,6 +80,11 @@ struct Played {
   // Never in a file: the writer keeps only what sounded. See PrecedenceFilter.
   media::Precedence precedence = media::Precedence::only;
   std::int32_t delay_samples = 0;
+
+  // Nor are these, which PacketRuns sets.
+  bool is_tallied = false;
+  std::uint16_t late_packets = 0;   ///< of equal length, each of which was ready sooner than the one before
+  std::uint32_t ready_fall_ns = 0;  ///< from the first of those to the last
 };
 
 /// Packets of pictures handed to a display. Each picture is shown `fire - stamp` after its own stamp.

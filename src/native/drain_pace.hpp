@@ -21,7 +21,9 @@ class DrainPace {
     std::size_t room = 0;
   };
 
-  Duration interval() const { return quiet_looks_ < kLooksBeforeQuiet ? kBusyInterval : kQuietInterval; }
+  explicit DrainPace(Duration quiet_interval = kQuietInterval) : quiet_interval_(quiet_interval) {}
+
+  Duration interval() const { return quiet_looks_ < kLooksBeforeQuiet ? kBusyInterval : quiet_interval_; }
 
   /// Control comes first. A lane can take over the other's work at any instant, so each needs room for both.
   void note(std::span<const Fill> threads) {
@@ -38,9 +40,10 @@ class DrainPace {
   static constexpr int kLooksBeforeQuiet = 50;
 
   bool has_room(const Fill& queue, std::size_t records) const {
-    return 4 * records * static_cast<std::size_t>(kQuietInterval / interval()) < queue.room;
+    return 4 * records * static_cast<std::size_t>(quiet_interval_ / interval()) < queue.room;
   }
 
+  Duration quiet_interval_;
   int quiet_looks_ = 0;
 };
 

@@ -43,7 +43,13 @@ void EvidenceKeeper::write(const evidence::Record& record) {
   now_ = std::max(now_, record.at);
   // What is held back belongs before the loss.
   if (std::holds_alternative<evidence::Lost>(record.fact)) condenser_.flush_runs();
-  condenser_.write(record);
+  if (const auto* played = std::get_if<evidence::Played>(&record.fact); played && played->ready_fall_ns > 0) {
+    evidence::Played whole = *played;  // only a rehearsal asks how late each packet was
+    whole.ready_fall_ns = 0;
+    condenser_.write({record.at, whole});
+  } else {
+    condenser_.write(record);
+  }
   if (now_ >= hand_over_due_ || is_urgent(record.fact)) hand_over();
 }
 

@@ -12,6 +12,7 @@
 #include "native/log_time.hpp"
 #include "native/shared_wake.hpp"
 #include "os/scheduling.hpp"
+#include "os/sleep.hpp"
 #include "show/latency.hpp"
 
 namespace corvane::native {
@@ -25,13 +26,13 @@ constexpr std::size_t kLongestBacklog = 800'000;
 /// Fewer than any queue holds.
 constexpr std::size_t kRecordsBetweenLooks = 1000;
 
-/// A queue has this many times the room that most nodes ever use.
-constexpr std::size_t kSpareRoom = 32;
+/// For each output, through half a minute in which its lanes stall all the time and the log's thread never runs.
+constexpr std::size_t kRoomForOverload = 2'000;
 
-/// While the log's thread is held up, such a device's first lane would meet a page fault in nearly every turn.
-constexpr std::size_t kWideOutputs = 32;
+/// Between looks at the queues of a device that has only its evidence and its log to write.
+constexpr Duration kLongestRest = 250ms;
 
-/// A lane writes a record for each packet that the node sends. The show may give it more streams as it runs.
+/// At worst a lane writes a record for each packet that the node sends. The show may give it more streams as it runs.
 std::size_t room_to_send(const show::Show& show, NodeId node) {
   constexpr std::size_t kRoomForPictures = 16'384;
   const auto sends_pictures = [&](const show::Stream& it) {
@@ -76,8 +77,8 @@ std::string_view reason_for(media::GapCause cause) {
 
 }  // namespace
 
-// A tenth of a second or more. With packets, a lane has a record for each, and two more for each channel that is
-// listened to. Without, it has at most a few for each route in each sweep.
+// A tenth of a second or more. With packets, a lane has a record for each that joins no run, and two more for each
+// channel that is listened to. Without, it has at most a few for each route in each sweep.
 std::size_t NodeLog::room_for(std::size_t thread) const {
   if (thread == 0) return node_.role == show::Role::controller ? 16'384 : 2048 + 2U * node_.outputs;
   // A standby writes only through the first lane's stalls, which are short.
@@ -88,8 +89,7 @@ std::size_t NodeLog::room_for(std::size_t thread) const {
   const std::size_t per_ms = wants_samples_ ? 16 : 8;
   const auto latency_ms = static_cast<std::size_t>(latency_.load() / 1ms);
   const std::size_t backlog = std::min(kLongestBacklog, per_ms * latency_ms * node_.outputs);
-  return wants_samples_ ? 16'384 + std::max(1'500 * outputs, backlog)
-                        : room_to_send_ + std::max(128 * outputs, backlog);
+  return (wants_samples_ ? 16'384 : room_to_send_) + std::max(kRoomForOverload * outputs, backlog);
 }
 
 NodeLog::NodeLog(const show::Show& show, NodeId node, std::size_t threads,
@@ -102,15 +102,15 @@ NodeLog::NodeLog(const show::Show& show, NodeId node, std::size_t threads,
       wants_samples_(std::ranges::any_of(
           sinks_, [](const auto& sink) { return dynamic_cast<EvidenceKeeper*>(sink.get()) == nullptr; })),
       room_to_send_(room_to_send(show, node)),
+      pace_(threads > 1 && !wants_samples_ ? kLongestRest : DrainPace::kQuietInterval),
       merger_(threads),
       fired_(show.nodes[node].outputs) {
   for (std::size_t thread = 0; thread < threads; ++thread) inputs_.emplace_back(room_for(thread));
-  if (threads > 1 && node_.outputs >= kWideOutputs) inputs_[1].queues.front().touch_room_for(inputs_[1].room);
   LogTime::set_time_zone(show.timing.time_zone_minutes);
   thread_ = std::jthread([this](const std::stop_token& stop) {
     os::wake_with_others();
     for (TrueTime report_due = machine_now(); !stop.stop_requested();) {
-      std::this_thread::sleep_for(until_next_drain());
+      os::sleep_unless_stopped(until_next_drain(), stop);
       drain(false);
       if (machine_now() < report_due) continue;
       report_due = machine_now() + kReportInterval;
@@ -123,12 +123,7 @@ NodeLog::NodeLog(const show::Show& show, NodeId node, std::size_t threads,
 
 NodeLog::Input::Queue::Queue(std::size_t records)
     : memory(SharedMemory::create_unnamed(MessageRing::footprint((records + 1) * evidence::RecordWriter::kMostBytes))) {
-  touch_room_for(records / kSpareRoom);
-}
-
-void NodeLog::Input::Queue::touch_room_for(std::size_t records) {
-  const std::size_t bytes = std::min(2 * records * evidence::RecordWriter::kMostBytes, memory.bytes().size());
-  if (bytes > touched) memory.touch(0, touched = bytes);
+  memory.touch(0, 1);
 }
 
 void NodeLog::Input::write(const evidence::Record& record) {
@@ -153,9 +148,7 @@ std::size_t NodeLog::Input::pass_on(evidence::Sink& sink) {
   const Queue* last = in_use;
   for (std::size_t taken = 0;; queues.pop_front()) {
     taken += evidence::read_records(queues.front().ring, sink);
-    if (&queues.front() != last) continue;
-    queues.back().touch_room_for(taken);
-    return taken;
+    if (&queues.front() == last) return taken;
   }
 }
 

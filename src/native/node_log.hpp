@@ -13,6 +13,7 @@
 #include <thread>
 #include <vector>
 
+#include "evidence/packet_runs.hpp"
 #include "evidence/precedence_filter.hpp"
 #include "evidence/record_merger.hpp"
 #include "evidence/record_ring.hpp"
@@ -34,6 +35,11 @@ class NodeLog final : private evidence::Sink {
   /// Safe in real time. Records that find no room are counted, and a Lost record takes their place.
   evidence::Sink& input(std::size_t thread) { return inputs_[thread]; }
 
+  /// For a lane that has no probe to keep them.
+  evidence::PacketRuns& runs(std::size_t thread) const {
+    return reinterpret_cast<evidence::PacketRuns*>(runs_.bytes().data())[thread - 1];
+  }
+
   std::size_t threads() const { return inputs_.size(); }
 
   /// A longer latency needs more room, which the log's own thread then makes.
@@ -50,17 +56,13 @@ class NodeLog final : private evidence::Sink {
 
  private:
   struct Input final : evidence::Sink {
-    /// It takes only as much memory as its longest backlog.
+    /// It takes only as much memory as its longest backlog, so a longer one costs the writer page faults.
     struct Queue {
       explicit Queue(std::size_t records);
-
-      /// So that the writer meets a page fault only in a backlog that is twice as long as any before.
-      void touch_room_for(std::size_t records);
 
       SharedMemory memory;
       MessageRing ring{memory.bytes()};
       evidence::RecordWriter writer{ring};
-      std::size_t touched = 0;  ///< in bytes
     };
 
     explicit Input(std::size_t records) : room(records), newest(&queues.emplace_back(room)), in_use(newest.load()) {}
@@ -99,6 +101,7 @@ class NodeLog final : private evidence::Sink {
   bool wants_samples_;  ///< a listener or a program may, and the evidence does not
   std::size_t room_to_send_;
   std::deque<Input> inputs_;
+  SharedMemory runs_ = SharedMemory::create_unnamed((kMostThreads - 1) * sizeof(evidence::PacketRuns));
   DrainPace pace_;
   std::array<DrainPace::Fill, kMostThreads> fills_{};  ///< in this drain
   std::size_t written_ = 0;                            ///< records, since the queues were last emptied

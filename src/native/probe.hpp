@@ -2,6 +2,7 @@
 #pragma once
 
 #include "control/controller_api.hpp"
+#include "evidence/packet_runs.hpp"
 #include "evidence/records.hpp"
 #include "native/own_show.hpp"
 #include "native/time_sources.hpp"
@@ -17,6 +18,9 @@ class Probe {
 
   /// Gets every record of one of the node's threads, dated by machine_now(), on that thread. Safe in real time.
   virtual evidence::Sink& records(std::size_t thread) = 0;
+
+  /// Where a lane keeps its open runs, and the ring behind records(). A kill must leave both.
+  virtual std::pair<evidence::PacketRuns*, const MessageRing*> runs(std::size_t thread) = 0;
 
   /// The show by whose numbers the records are to name nodes and streams. The node's settings do not come from it.
   virtual const OwnShow& hardware() const = 0;
