@@ -11,6 +11,9 @@ constexpr Duration kRound = 20ms;
 constexpr int kNiceness = -15;  ///< each thread keeps up with the logs of hundreds of nodes, or their rings fill
 constexpr std::size_t kNodesForEachThread = 200;
 
+/// A look at a device's rings costs more than its few records, and a lane closes its runs no more often than this.
+constexpr std::size_t kRoundsBetweenLooks = 5;
+
 /// A switch that keeps no time has no records but of harm, so nothing else would close the last run of those.
 constexpr std::size_t kRoundsBetweenSeals = 50;
 
@@ -28,7 +31,8 @@ Collector::Collector(NativePlant& plant, worlds::Recorder* recorder, rig::Latest
       for (std::size_t round = 1; !stop.stop_requested(); ++round, std::this_thread::sleep_for(kRound)) {
         if (first == 0) collect_from_switches();
         for (std::size_t node = first; node < files_.size(); node += count) {
-          collect(files_[node], false);
+          const std::size_t turn = round + node / count;
+          if (turn % kRoundsBetweenLooks == 0 || !is_device(node)) collect(files_[node], false);
           if (recorder_ && round % kRoundsBetweenSeals == 0 && is_switch(node)) recorder_->seal(node);
         }
       }

@@ -34,6 +34,7 @@ class Collector {
 
   void collect_from_switches();
   void collect(NodeFile& file, bool is_last);
+  bool is_device(NodeId node) const { return show_.nodes[node].role == show::Role::device; }
   bool is_switch(NodeId node) const { return show_.nodes[node].role == show::Role::network_switch; }
 
   NativePlant& plant_;

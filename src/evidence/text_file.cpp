@@ -48,9 +48,17 @@ Result<> FileSink::close() {
 }
 
 void FileSink::flush() {
-  std::ofstream file(path_, std::ios::app | std::ios::binary);
-  file << (is_packed(path_) ? pack(buffer_) : buffer_) << std::flush;
-  if (!file && outcome_) outcome_ = fail("cannot write {}: {}", path_.string(), std::strerror(errno));
+  const std::string packed = is_packed(path_) ? pack(buffer_) : std::string();
+  std::string_view rest = packed.empty() ? buffer_ : packed;
+  const int file = open(path_.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0666);
+  while (file >= 0 && !rest.empty()) {
+    const ssize_t written = ::write(file, rest.data(), rest.size());
+    if (written < 0 && errno == EINTR) continue;
+    if (written <= 0) break;
+    rest.remove_prefix(static_cast<std::size_t>(written));
+  }
+  if (!rest.empty() && outcome_) outcome_ = fail("cannot write {}: {}", path_.string(), std::strerror(errno));
+  if (file >= 0) ::close(file);
   buffer_.clear();
 }
 

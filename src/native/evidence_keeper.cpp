@@ -50,6 +50,7 @@ void EvidenceKeeper::write(const evidence::Record& record) {
   } else {
     condenser_.write(record);
   }
+  if (is_urgent(record.fact)) has_urgent_ = true;
   if (now_ >= hand_over_due_ || is_urgent(record.fact)) hand_over();
 }
 
@@ -63,13 +64,14 @@ void EvidenceKeeper::hand_over() {
   condenser_.flush_runs();
   const std::vector<evidence::Record> records = std::exchange(batch_.records, {});
   if (records.empty()) return;
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (waiting_.size() > kMostWaiting) {
     lost_ += records.size();
     return;
   }
   if (lost_ > 0) waiting_.push_back({records.front().at, evidence::Lost{std::exchange(lost_, 0)}});
   waiting_.insert(waiting_.end(), records.begin(), records.end());
+  lock.unlock();
   has_waiting_.notify_one();
 }
 
@@ -84,7 +86,7 @@ void EvidenceKeeper::write_until(const std::stop_token& stop) {
       std::unique_lock lock(mutex_);
       has_waiting_.wait(lock, stop, [this] { return !waiting_.empty(); });
     }
-    std::this_thread::sleep_for(kWriterInterval);
+    if (has_urgent_.exchange(false)) std::this_thread::sleep_for(kWriterInterval);
     last = stop.stop_requested();
     std::vector<evidence::Record> records;
     evidence::StreamNames names;
@@ -99,10 +101,11 @@ void EvidenceKeeper::write_until(const std::stop_token& stop) {
     if (!written && !failing) spdlog::warn("evidence is being lost: {}", written.error().message);
     if (written && failing) spdlog::info("evidence is being kept again");
     failing = !written;
-    if (machine_now() < sync_due && !last) continue;
+    if (machine_now() < sync_due) continue;
     log_.sync();
     sync_due = machine_now() + kSyncInterval;
   }
+  log_.sync();
 }
 
 }  // namespace corvane::native

@@ -1,6 +1,7 @@
 // Condenses a native node's records, and writes them to its evidence folder from a thread of its own.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
@@ -47,6 +48,7 @@ class EvidenceKeeper final : public evidence::Sink {
   TrueTime hand_over_due_;
   std::uint64_t lost_ = 0;
 
+  std::atomic<bool> has_urgent_ = false;
   std::mutex mutex_;
   std::condition_variable_any has_waiting_;
   std::vector<evidence::Record> waiting_;  ///< for the disk, under `mutex_`
