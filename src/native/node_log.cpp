@@ -11,8 +11,8 @@
 #include "native/host_clock.hpp"
 #include "native/log_time.hpp"
 #include "native/shared_wake.hpp"
+#include "native/wake_event.hpp"
 #include "os/scheduling.hpp"
-#include "os/sleep.hpp"
 #include "show/latency.hpp"
 
 namespace corvane::native {
@@ -109,8 +109,10 @@ NodeLog::NodeLog(const show::Show& show, NodeId node, std::size_t threads,
   LogTime::set_time_zone(show.timing.time_zone_minutes);
   thread_ = std::jthread([this](const std::stop_token& stop) {
     os::wake_with_others();
+    WakeEvent ending;
+    const std::stop_callback wake(stop, [&] { ending.raise(); });
     for (TrueTime report_due = machine_now(); !stop.stop_requested();) {
-      os::sleep_unless_stopped(until_next_drain(), stop);
+      ending.sleep_until(next_drain());
       drain(false);
       if (machine_now() < report_due) continue;
       report_due = machine_now() + kReportInterval;
@@ -168,11 +170,10 @@ std::string NodeLog::stream_name(StreamId stream) {
   return stream < show_.streams.size() ? show_.streams[stream].name : "a stream of an earlier table";
 }
 
-Duration NodeLog::until_next_drain() const {
+TrueTime NodeLog::next_drain() const {
   const Duration interval = wake_interval_;
-  if (interval == 0ns) return pace_.interval();
-  const TrueTime now = machine_now();
-  return last_wake_until(now + pace_.interval(), interval) - now;
+  const TrueTime due = machine_now() + pace_.interval();
+  return interval == 0ns ? due : last_wake_until(due, interval);
 }
 
 void NodeLog::drain(bool is_last) {

@@ -83,7 +83,7 @@ class NodeLog final : private evidence::Sink {
   void write(const evidence::Record& record) override;
   std::string stream_name(StreamId stream);
   std::size_t room_for(std::size_t thread) const;
-  Duration until_next_drain() const;
+  TrueTime next_drain() const;
   void drain(bool is_last);
   void empty_queues();
   void tell(const evidence::Record& record);

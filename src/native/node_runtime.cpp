@@ -81,6 +81,7 @@ NodeRuntime::NodeRuntime(assembly::Boot boot, const Parts& parts)
   if (!lanes_.empty()) platform_.media_thread = lanes_.front().get();
   converters_.attach(files_, options_.program, options_.recorder);
   clock_.set_reference(parts.reference);
+  if (options_.probe != nullptr) clock_.set_probe(options_.probe->records(0));
   clock_.on_steer = std::bind_front(&NodeRuntime::follow_clock, this);
   status_recorder_.on_name = std::bind_front(&NodeLog::name_stream, &log_);
   status_recorder_.on_port_fault = log_port_fault;

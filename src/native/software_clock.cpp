@@ -42,17 +42,28 @@ std::optional<timing::ReferenceReading> SoftwareClock::read_reference() {
 void SoftwareClock::begin_turn(TrueTime present) {
   const LocalTime local = crystal_.read(present);
   for (LocalTime end = clocks_.next_slew_end(now()); end < local; end = clocks_.next_slew_end(end)) {
-    witness_.move_to(std::clamp(crystal_.when(end), witness_.now(), present));
+    const TrueTime ended = std::clamp(crystal_.when(end), witness_.now(), present);
+    fill_in_readings(ended);
+    witness_.move_to(ended);
     write_reading();
   }
+  fill_in_readings(present);
   witness_.move_to(present);
   if (witness_.now() >= reading_due_) write_reading();
+}
+
+// The clock ran on while control did not. A rack's own evidence shows by their absence that control was stopped.
+void SoftwareClock::fill_in_readings(TrueTime until) {
+  for (; probe_ != nullptr && reading_due_ < until - kReadingInterval; reading_due_ += kReadingInterval) {
+    recording::Witness past(*probe_, std::max(reading_due_, witness_.now()));
+    clocks_.write_readings(crystal_.read(past.now()), past);
+  }
 }
 
 void SoftwareClock::write_reading() {
   if (!clocks_.samples()) return;
   clocks_.write_readings(now());
-  reading_due_ = witness_.now() + 250ms;
+  reading_due_ = witness_.now() + kReadingInterval;
 }
 
 }  // namespace corvane::native

@@ -45,13 +45,21 @@ class SoftwareClock final : public platform::Clock {
 
   void write_reading();
 
+  /// Gets the readings that a stall has left out, once that is over.
+  void set_probe(evidence::Sink& probe) { probe_ = &probe; }
+
  private:
+  static constexpr Duration kReadingInterval = 250ms;
+
+  void fill_in_readings(TrueTime until);
+
   const Crystal& crystal_;
   Duration calendar_error_;
   recording::Witness& witness_;
   recording::ClockPair clocks_;
   PerLeg<timing::StampQuality> stamps_;
   Reference* reference_ = nullptr;
+  evidence::Sink* probe_ = nullptr;
   bool is_set_ = false;
   TrueTime reading_due_ = TrueTime::never();
 };

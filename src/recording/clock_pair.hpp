@@ -45,9 +45,11 @@ class ClockPair {
     return std::min(end_of(clock_), end_of(samples_));
   }
 
-  void write_readings(LocalTime now) {
-    if (samples_) witness_.write(evidence::SampleClockReading{samples_->show_time(now)});
-    if (clock_) witness_.write(evidence::ClockReading{clock_->show_time(now)});
+  void write_readings(LocalTime now) { write_readings(now, witness_); }
+
+  void write_readings(LocalTime now, Witness& witness) const {
+    if (samples_) witness.write(evidence::SampleClockReading{samples_->show_time(now)});
+    if (clock_) witness.write(evidence::ClockReading{clock_->show_time(now)});
   }
 
  private:
