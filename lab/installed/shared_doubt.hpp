@@ -17,7 +17,8 @@ class SharedDoubt final : public evidence::Sink {
     if (until == before) return;
     for (NodeId node = 0; node < plant_.parts().show.nodes.size(); ++node) {
       for (std::size_t thread = 1; thread < native::kMostThreads; ++thread)
-        plant_.channel(node).runs(thread).set_doubt(until == TrueTime::never() ? until : plant_.clock().to_machine(until));
+        plant_.channel(node).runs(thread).set_doubt(until == TrueTime::never() ? until
+                                                                               : plant_.clock().to_machine(until));
     }
   }
 

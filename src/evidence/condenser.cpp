@@ -20,8 +20,6 @@ static_assert(kPromisedSkew % kBand == 0ns, "no run may straddle the promise's l
 
 bool same_band(Duration a, Duration b) { return (a - 1ns) / kBand == (b - 1ns) / kBand; }
 
-using evidence::extend;
-
 bool extend(Played& run, const Played& next) {
   const bool alike = next.singled_out == run.singled_out && (!run.singled_out || same_band(run.ready, next.ready));
   if (!alike || !follows(run, next)) return false;

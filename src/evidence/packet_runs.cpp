@@ -23,8 +23,8 @@ StreamId stream_of(const Missed& missed) { return missed.gap.stream; }
 bool extend_late(Played& run, const Played& next) {
   const Duration fall = run.ready - next.ready;
   const bool falls = fall.count() >= run.ready_fall_ns && fall.count() <= std::numeric_limits<std::uint32_t>::max();
-  const bool fits = run.late_packets < std::numeric_limits<std::uint16_t>::max() &&
-                    next.samples * run.late_packets == run.samples;
+  const bool fits =
+      run.late_packets < std::numeric_limits<std::uint16_t>::max() && next.samples * run.late_packets == run.samples;
   if (!falls || !fits) return false;
   run.samples += next.samples;
   ++run.late_packets;

@@ -64,15 +64,14 @@ Account condensed(const std::vector<Record>& records) {
 }
 
 Record played(std::int64_t packet, Duration ready, media::OutputId output = 0, StreamId stream = 1) {
-  return {TrueTime{} + packet * 1ms,
-          Played{.output = output,
-                 .channels = 1,
-                 .stream = stream,
-                 .outcome = ready < 30ms ? Outcome::intact : Outcome::late,
-                 .samples = 48,
-                 .stamp = {48 * packet},
-                 .fire = {48 * packet + 1440},
-                 .ready = ready}};
+  return {TrueTime{} + packet * 1ms, Played{.output = output,
+                                            .channels = 1,
+                                            .stream = stream,
+                                            .outcome = ready < 30ms ? Outcome::intact : Outcome::late,
+                                            .samples = 48,
+                                            .stamp = {48 * packet},
+                                            .fire = {48 * packet + 1440},
+                                            .ready = ready}};
 }
 
 /// Four outputs, a display and two streams, with stalls, losses and changes of stream.
