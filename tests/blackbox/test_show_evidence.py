@@ -115,7 +115,8 @@ def play_twice(records):
 
 
 def send_less(records):
-    records.remove(nth(records, "captured", 3))
+    """A short run may be a standby's, of packets that the first lane has sent too."""
+    records.remove([each for each in records if each[1] == "captured" and each[4] >= 100][2])
 
 
 def step_the_clock(records, *before):

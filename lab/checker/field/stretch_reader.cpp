@@ -23,6 +23,10 @@ constexpr Duration kReadingInterval = 250ms;
 constexpr Duration kTimeToReport = 1s;
 constexpr Duration kSwitchTakes = 2s;
 
+/// Where evidence breaks off, one lane's last packets may be in it, and the other's earlier ones not yet.
+constexpr Duration kLanesHold = 200ms;
+constexpr media::Format kDensestAudio = media::AudioFormat{1, 6};
+
 /// Packets are not counted beyond this, so that their times fit in 64 bits.
 constexpr media::SampleTime kLastStamp = media::sample_at(ShowTime{} + 24h * 365 * 97);
 
@@ -65,7 +69,8 @@ void StretchReader::end_stretch() {
   unfired_.clear();
   for (const auto& [stream, packets] : captured_) {
     account_.captured[stream] += packets;
-    account_.sending[stream] += hull(packets);
+    const Span all = hull(packets);
+    account_.sending[stream] += all & Span{-kForever, all.upper() - (ended_ ? 0 : held_by_lanes_[stream])};
   }
   routes_.clear();
   samples_.clear();
@@ -220,8 +225,11 @@ RouteAccount* StretchReader::route_of(media::OutputId output, StreamId stream) {
 }
 
 void StretchReader::take(const evidence::Captured& captured) {
-  if (captured.packets > 0 && captured.first >= 0 && captured.first < kForever)
-    captured_[key_of(captured.stream)] += Span{captured.first, captured.first + captured.packets};
+  if (captured.packets == 0 || captured.first < 0 || captured.first >= kForever) return;
+  captured_[key_of(captured.stream)] += Span{captured.first, captured.first + captured.packets};
+  const auto format = formats_.find(captured.stream);
+  const media::Cadence cadence(format != formats_.end() ? format->second : kDensestAudio);
+  held_by_lanes_[key_of(captured.stream)] = cadence.first_from({media::samples_in(kLanesHold)});
 }
 
 void StretchReader::take(const evidence::RouteStarted& route) {

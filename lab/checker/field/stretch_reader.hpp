@@ -107,6 +107,7 @@ class StretchReader {
   std::map<std::pair<media::OutputId, StreamId>, RouteAccount> routes_;
   std::map<std::tuple<media::OutputId, StreamId, std::int64_t>, Spans> samples_;  ///< played, by their fire offset too
   std::map<StreamId, Spans> captured_;
+  std::map<StreamId, media::PacketNumber> held_by_lanes_;  ///< at most
   bool has_muted_ = false;
   /// Muted, or missed by a sound card. These never fired, even if they were handed over.
   std::map<std::pair<media::OutputId, StreamId>, Spans> unfired_;
