@@ -18,6 +18,9 @@ constexpr Duration kStatusInterval = 700ms;
 constexpr Duration kBand = 50us;
 static_assert(kPromisedSkew % kBand == 0ns, "no run may straddle the promise's limit");
 
+/// In one output's runs, that wait for the other lane's.
+constexpr std::size_t kMostHoles = 128;
+
 bool same_band(Duration a, Duration b) { return (a - 1ns) / kBand == (b - 1ns) / kBand; }
 
 bool extend(Played& run, const Played& next) {
@@ -120,6 +123,9 @@ void Condenser::add(Run<Kind>& run, const Kind& next) {
 
 template <class Kind>
 void Condenser::close(Run<Kind>& run) {
+  for (const Kind& next : std::exchange(run.beyond, {})) {
+    if (!extend(*run.open, next)) pass(std::exchange(*run.open, next));
+  }
   if (run.open) pass(*run.open);
   run.open.reset();
 }
@@ -154,7 +160,21 @@ void Condenser::release_pairs(TrueTime now) {
 void Condenser::add_played(TrueTime given, const Played& played) {
   Played next = played;
   next.singled_out = !tally(given, played);
-  add(grown_to(played_, played.output), next);
+  Run<Played>& run = grown_to(played_, played.output);
+  if (!run.open || !fill_hole(run, next)) add(run, next);
+}
+
+// Two lanes that take turns each leave holes in their runs, which the other's fill a little later.
+bool Condenser::fill_hole(Run<Played>& run, const Played& next) {
+  Played in_line = next;
+  in_line.stamp = run.open->stamp + run.open->samples;
+  in_line.fire = next.fire + (in_line.stamp - next.stamp);
+  if (!next.is_tallied || !run.open->is_tallied || !follows(*run.open, in_line)) return false;
+  if (next.stamp < in_line.stamp || run.beyond.size() >= kMostHoles) return false;
+  run.beyond.insert(std::ranges::upper_bound(run.beyond, next.stamp, {}, &Played::stamp), next);
+  const auto rest = std::ranges::find_if(run.beyond, [&](const Played& it) { return !extend(*run.open, it); });
+  run.beyond.erase(run.beyond.begin(), rest);
+  return true;
 }
 
 void Condenser::take(const Shown& shown) { add(grown_to(shown_, shown.output), shown); }

@@ -38,6 +38,7 @@ class Condenser final : public Sink {
   struct Run {
     std::optional<Kind> open;
     std::optional<StreamId> begun;
+    std::vector<Kind> beyond;  ///< a hole that follows `open`, in order
   };
 
   /// The last route to start on an output.
@@ -72,6 +73,7 @@ class Condenser final : public Sink {
 
   media::PacketNumber first_packet(StreamId stream, media::SampleTime from) const;
   void add_played(TrueTime given, const Played& played);
+  static bool fill_hole(Run<Played>& run, const Played& next);
   void add_late_packets(const Played& run);
   void release_pairs(TrueTime now = TrueTime::never());
   bool tally(TrueTime given, const Played& played);

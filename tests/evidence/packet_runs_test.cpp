@@ -176,6 +176,26 @@ TEST_F(Lane, ClosesItsRunsBeforeARouteChangesAndDatesThemBeforeAFreeze) {
   EXPECT_EQ(out_.all.back().at, TrueTime{} + 4ms);
 }
 
+TEST(PacketRuns, OfTwoLanesThatTakeTurnsComeToOneLine) {
+  const show::Show show;
+  Records file;
+  const Doubt doubt(file);
+  Condenser condenser(show, doubt, file);
+  const std::array lanes{std::make_unique<PacketRuns>(), std::make_unique<PacketRuns>()};
+  Records of_standby;
+  for (std::int64_t packet = 0; packet < 3000; ++packet) {
+    packet % 8 < 5 ? lanes[0]->write(played(packet, 2ms), {condenser})
+                   : lanes[1]->write(played(packet, 2ms), {of_standby});
+    if (packet % 100 != 99) continue;
+    lanes[0]->close_runs({condenser});
+    lanes[1]->close_runs({of_standby});
+    for (const Record& record : std::exchange(of_standby.all, {})) condenser.write({TrueTime{} + packet * 1ms, record.fact});
+  }
+  condenser.flush();
+  EXPECT_EQ(file.of<Played>().size(), 2) << "the first packet, and the rest";
+  EXPECT_EQ(file.of<Played>().back().samples, 2999 * 48);
+}
+
 /// What a kill would leave, just before and just after each record reaches the ring, is finished as a launcher does.
 TEST(PacketRuns, LosesNoRunAndRepeatsNoneWhereverItIsKilled) {
   struct alignas(64) Memory {
