@@ -189,7 +189,8 @@ TEST(PacketRuns, OfTwoLanesThatTakeTurnsComeToOneLine) {
     if (packet % 100 != 99) continue;
     lanes[0]->close_runs({condenser});
     lanes[1]->close_runs({of_standby});
-    for (const Record& record : std::exchange(of_standby.all, {})) condenser.write({TrueTime{} + packet * 1ms, record.fact});
+    for (const Record& record : std::exchange(of_standby.all, {}))
+      condenser.write({TrueTime{} + packet * 1ms, record.fact});
   }
   condenser.flush();
   EXPECT_EQ(file.of<Played>().size(), 2) << "the first packet, and the rest";
