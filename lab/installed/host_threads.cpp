@@ -11,6 +11,9 @@ constexpr Duration kBetweenHostRounds = 20ms;
 /// Twice the longest that control sleeps.
 constexpr Duration kStarved = 100ms;
 
+/// Among the lanes of a full core, it could wait for longer than a lock lasts.
+constexpr os::Priority kAboveLanes{static_cast<int>(os::Priority::network_switch) - 1};
+
 }  // namespace
 
 HostThreads::HostThreads(const NativePlant& plant) : plant_(plant) {
@@ -68,7 +71,7 @@ void HostThreads::watch_control(Host& host, TrueTime now) const {
   const bool is_starved = now - header.turned.load(std::memory_order_relaxed) > kStarved;
   const int thread = header.control;
   if (std::exchange(host.is_raised, is_starved) != is_starved && thread != 0)
-    os::set_priority(is_starved ? os::Priority::host : kControlPriority, thread);
+    os::set_priority(is_starved ? kAboveLanes : kControlPriority, thread);
 }
 
 }  // namespace corvane::installed

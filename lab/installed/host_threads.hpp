@@ -8,7 +8,7 @@
 namespace corvane::installed {
 
 /// The hosts of a core that is taken or full run on the other cores for a while. A control thread that is starved all
-/// the same takes its turn among the lanes, before its clock's lock can lapse.
+/// the same takes a turn ahead of the lanes, before its clock's lock can lapse.
 class HostThreads {
  public:
   /// Does nothing unless the plan pins the hosts. The plant outlives it.
