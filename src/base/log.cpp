@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <atomic>
 #include <chrono>
 #include <condition_variable>
 #include <csignal>
@@ -10,6 +11,8 @@
 #include <string_view>
 #include <thread>
 
+#include "base/inheriting_mutex.hpp"
+
 namespace corvane {
 namespace {
 
@@ -17,9 +20,9 @@ constexpr std::size_t kMostWaitingBytes = 1 << 20;
 constexpr std::chrono::seconds kLongestFlush{1};
 
 struct Queue {
-  std::mutex mutex;  ///< never held during a write
-  std::condition_variable filled;
-  std::condition_variable emptied;
+  InheritingMutex mutex;            ///< never held during a write
+  std::atomic<unsigned> added = 0;  ///< to notify a condition variable can mean waiting for its sleeper
+  std::condition_variable_any emptied;
   std::deque<std::pair<int, std::string>> texts;
   std::size_t bytes = 0;  ///< that wait, or are being written
   bool has_writer = false;
@@ -34,7 +37,12 @@ Queue& the_queue() {
 void write_queue(Queue& queue) {
   std::unique_lock lock(queue.mutex);
   for (;;) {
-    queue.filled.wait(lock, [&] { return !queue.texts.empty(); });
+    while (queue.texts.empty()) {
+      const unsigned seen = queue.added;
+      lock.unlock();
+      queue.added.wait(seen);
+      lock.lock();
+    }
     const auto [descriptor, text] = std::move(queue.texts.front());
     queue.texts.pop_front();
     lock.unlock();
@@ -71,7 +79,8 @@ void write_log(int descriptor, std::string text) {
   if (text.empty() || queue.bytes + text.size() > kMostWaitingBytes) return;
   queue.bytes += text.size();
   queue.texts.emplace_back(descriptor, std::move(text));
-  queue.filled.notify_one();
+  ++queue.added;
+  queue.added.notify_one();
 }
 
 void flush_log() {

@@ -1,17 +1,18 @@
 // Sends spdlog's lines to the standard output through the log's queue, so that no thread waits for their reader.
 #pragma once
 
-#include <spdlog/sinks/base_sink.h>
+#include <spdlog/sinks/base_sink-inl.h>
 #include <spdlog/spdlog.h>
 
 #include <memory>
 #include <mutex>
 
+#include "base/inheriting_mutex.hpp"
 #include "base/log.hpp"
 
 namespace corvane::cli {
 
-class LogSink final : public spdlog::sinks::base_sink<std::mutex> {
+class LogSink final : public spdlog::sinks::base_sink<InheritingMutex> {
  public:
   explicit LogSink(int descriptor) : descriptor_(descriptor) {}
 

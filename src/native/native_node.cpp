@@ -1,5 +1,6 @@
 #include "native/native_node.hpp"
 
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include "native/node_runtime.hpp"
@@ -19,6 +20,10 @@ void use_small_stacks() {
   pthread_setattr_default_np(&attributes);
   pthread_attr_destroy(&attributes);
 }
+
+/// A thread's heap would else grow by a page at a time. Each time takes the kernel's lock on the whole address space,
+/// which a starved ordinary thread may hold for seconds. The room is not touched, and is too small for a huge page.
+void give_each_heap_room() { mallopt(M_TOP_PAD, 1536 * 1024); }
 
 Result<std::unique_ptr<Reference>> open_reference(const Options& options) {
   if (options.reference.empty()) return nullptr;
@@ -131,6 +136,7 @@ Result<> run_node(const assembly::Boot& boot, const Options& options, const std:
     return run_node(boot, with_recorder, stop);
   }
   if (options.owns_process() && !options.controller) use_small_stacks();
+  if (options.owns_process()) give_each_heap_room();
   Result<std::optional<control::NodeSettings>> settings = starting_settings(boot, options.disk);
   if (!*settings) {
     settings = ask_for_settings(boot, options, stop);

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/inheriting_mutex.hpp"
 #include "control/telemetry.hpp"
 #include "native/program_ports.hpp"
 #include "native/take_schedule.hpp"
@@ -38,7 +39,7 @@ class TakeRecorder {
   ProgramPorts ports_{ProgramPorts::User::recorder};
   FileSyncer syncer_;
 
-  mutable std::mutex mutex_;  ///< for the next two, and never held at the disk
+  mutable InheritingMutex mutex_;  ///< for the next two, and never held at the disk
   recording::TakeFile::Facts facts_;
   TakeSchedule schedule_;
 

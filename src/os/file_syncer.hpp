@@ -9,6 +9,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/inheriting_mutex.hpp"
 #include "base/result.hpp"
 
 namespace corvane {
@@ -25,7 +26,7 @@ class FileSyncer {
  private:
   void run(const std::stop_token& stop);
 
-  std::mutex mutex_;  ///< never held at the disk
+  InheritingMutex mutex_;  ///< never held at the disk
   std::set<std::filesystem::path> changed_;
   std::optional<Error> error_;
   std::jthread thread_;
