@@ -398,6 +398,22 @@ TEST_F(WithKeepersAway, AnOldStoreDoesNotGiveABlankRackAPatchThatAnotherHasRefus
   EXPECT_THAT(playing(0), testing::Not(testing::Contains(stereo(0, 7))));
 }
 
+TEST_F(WithKeepersAway, AStreamThatTheStoreDidNotKnowToBePatchedIsCutOnlyByTheVersionThatRemovesIt) {
+  ASSERT_EQ(ask(add(0, 4, 7)).outcome, Outcome::acknowledged);
+  cut({0});
+  reboot_with(model.controller(), {});
+  model.run_for(5s);
+  const auto apply = [&](const std::function<void(Plant&)>& edit) {
+    EXPECT_NE(ask(ApplyShow{.file = model.edited_file(edit), .may_remove = {"*"}}).outcome, Outcome::unavailable);
+  };
+  apply([](Plant& it) { it.streams[6].removed = true; });
+  const Reply patch = ask(swap(0, 4, 1));
+  ASSERT_EQ(patch.outcome, Outcome::pending) << patch.reason;
+  apply([](Plant& it) { it.streams[6].removed = it.streams[7].removed = true; });
+  heal();
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 1)}));
+}
+
 TEST_F(WithKeepersAway, AChannelThatAnApplyRemovedDoesNotReturnInAPatchThatTheStoreHadLost) {
   ASSERT_EQ(ask(add(0, 4, 7)).outcome, Outcome::acknowledged);
   cut({0});

@@ -9,23 +9,6 @@
 namespace corvane::control {
 namespace {
 
-/// A version cuts out every stream that it does not name. The outlook may be wrong about which those will be, so this
-/// names all that the table has, and all that any queued entry can bring it.
-void name_sources(proto::Op& version, const Mirror& mirror, const Plant& plant) {
-  Streams streams;
-  for (const auto& [key, source] : mirror.table().sources()) streams.insert(key);
-  for (const auto& [number, entry] : mirror.mailbox().entries()) {
-    if (&entry.op == &version) break;
-    for (const mapped::Source& each : entry.op.sources()) {
-      if (const std::optional<Source> source = from_mapped<Source>(each)) streams.insert(stream_key(source->stream));
-    }
-  }
-  for (const StreamKey key : streams) {
-    const Plant::Stream* stream = is_foreign_key(key) ? nullptr : plant.find(key);
-    if (stream) name_source(version, stream->source);
-  }
-}
-
 std::map<StreamKey, Source> sources_of(const Plant& plant) {
   std::map<StreamKey, Source> sources;
   for (const Plant::Stream& each : plant.streams) {
@@ -35,7 +18,7 @@ std::map<StreamKey, Source> sources_of(const Plant& plant) {
 }
 
 /// Those of the `former` sources that have other channels in `next`, or have changed between sound and pictures. Any
-/// other change leaves the same routes whichever version brings it.
+/// other change but a removal leaves the same routes whichever version brings it.
 std::vector<Source> reshaped(const std::map<StreamKey, Source>& former, const std::map<StreamKey, Source>& next) {
   const auto shape = [](const Source& it) { return std::pair(channels_of(it.stream), it.stream.format.index()); };
   std::vector<Source> found;
@@ -69,6 +52,9 @@ void ServedVersion::follow(const StoredShow& show, bool is_founded) {
 
 std::vector<Source> ServedVersion::take_reshaped() {
   const std::map<StreamKey, Source> before = std::exchange(sources_, sources_of(plant_));
+  for (const auto& [key, source] : before) {
+    if (!sources_.contains(key)) removed_.insert_or_assign(key, Removed{source, show_.version});
+  }
   return reshaped(before, sources_);
 }
 
@@ -91,6 +77,25 @@ bool ServedVersion::is_of_another_file(const Mailbox& mailbox) const {
   });
 }
 
+/// A version cuts out every stream that it does not name. The outlook may be wrong about which those will be, so this
+/// names all that the table has, and all that any queued entry can bring it.
+void ServedVersion::name_sources(proto::Op& version, const Mirror& mirror) const {
+  Streams streams;
+  for (const auto& [key, source] : mirror.table().sources()) streams.insert(key);
+  for (const auto& [number, entry] : mirror.mailbox().entries()) {
+    if (&entry.op == &version) break;
+    for (const mapped::Source& each : entry.op.sources()) {
+      if (const std::optional<Source> source = from_mapped<Source>(each)) streams.insert(stream_key(source->stream));
+    }
+  }
+  for (const StreamKey key : streams) {
+    const Plant::Stream* stream = is_foreign_key(key) ? nullptr : plant_.find(key);
+    if (stream) name_source(version, stream->source);
+    const auto gone = stream ? removed_.end() : removed_.find(key);
+    if (gone != removed_.end() && version.show().number() < gone->second.by) name_source(version, gone->second.source);
+  }
+}
+
 std::optional<proto::Op> ServedVersion::op_for(const Mirror& mirror) const {
   // An outlook is dear, and as a plant starts every receiver has this version waiting.
   if (is_founded_ && ends_on_version(mirror.mailbox(), show_)) return std::nullopt;
@@ -101,7 +106,7 @@ std::optional<proto::Op> ServedVersion::op_for(const Mirror& mirror) const {
   proto::Op op;
   set_show(op, show_.digest, show_.version, plant_, mirror.device(), {});
   // Only now does the plant have the streams as this version has them.
-  name_sources(op, mirror, plant_);
+  name_sources(op, mirror);
   op.set_file(file_);
   add_precedences_(mirror.device().uid, outlook.show().number(), op);
   if (has_run(outlook, op)) return std::nullopt;
@@ -109,7 +114,7 @@ std::optional<proto::Op> ServedVersion::op_for(const Mirror& mirror) const {
 }
 
 void ServedVersion::name_sources_in_mailbox(Mirror& mirror) const {
-  mirror.edit_versions([&](proto::Op& version) { name_sources(version, mirror, plant_); });
+  mirror.edit_versions([&](proto::Op& version) { name_sources(version, mirror); });
 }
 
 }  // namespace corvane::control

@@ -43,13 +43,21 @@ class ServedVersion {
   void name_sources_in_mailbox(Mirror& mirror) const;
 
  private:
+  struct Removed {
+    Source source;
+    ShowVersion by = 0;
+  };
+
+  void name_sources(proto::Op& version, const Mirror& mirror) const;
+
   const Plant& plant_;
   AddPrecedences add_precedences_;
   ShowId show_;
   std::optional<media::SampleTime> accepted_;
   std::set<std::uint64_t> ancestors_;
   std::map<StreamKey, Source> sources_;
-  std::uint64_t file_ = 0;  ///< see proto::Op
+  std::map<StreamKey, Removed> removed_;  ///< which the versions that were queued before that must not cut
+  std::uint64_t file_ = 0;                ///< see proto::Op
   bool is_founded_ = false;
   bool is_first_night_ = false;
 };
