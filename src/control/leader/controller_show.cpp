@@ -90,6 +90,7 @@ void ControllerShow::follow_store(const Contents& store) {
   index_show();
   const Result<CompiledShow> file = compiler_.compile(file_.document);
   CompiledShow heard;
+  heard.uid = show_.uid;
   heard.members = file ? add_devices_of(*file, show_) : show_.members;
   key_server_.set_members(heard, uid_, has_foreign_switches_);
   key_server_.stop_serving();

@@ -44,11 +44,9 @@ bool VoterHandover::has_left(const proto::OldVoter& voter, const proto::ShowRece
   return has_reset(*box, reset) && !(box->owes_save() && box->report.disk_works());
 }
 
-bool VoterHandover::is_under_way(const proto::ShowReceipt& reset) const {
-  if (reset.old_voters().empty() || ended_.contains(reset.request())) return false;
+bool VoterHandover::have_enough_left(const proto::ShowReceipt& reset) const {
   const auto left = std::ranges::count_if(reset.old_voters(), [&](const auto& it) { return has_left(it, reset); });
-  // A later reset may have gone back to the old voters.
-  return 2 * left < reset.old_voters_size() && voter_list_of(show_) != reset.old_voter_list();
+  return 2 * left >= reset.old_voters_size();
 }
 
 bool VoterHandover::hear(const Box& box) {
@@ -58,14 +56,16 @@ bool VoterHandover::hear(const Box& box) {
     // An earlier leader has seen it end, though the old voters may be off by now.
     const bool votes = box.member && box.runs() == id_of(register_.running()) && !box.report.withholds_vote() &&
                        is_voter(show_, *box.member);
-    if (votes || !is_under_way(reset)) has_ended |= ended_.insert(reset.request()).second;
+    if (votes || have_enough_left(reset)) has_ended |= ended_.insert(reset.request()).second;
   }
   return has_ended;
 }
 
 std::string VoterHandover::waits_for() const {
   for (const proto::ShowReceipt& reset : register_.running().receipts()) {
-    if (!is_under_way(reset)) continue;
+    if (ended_.contains(reset.request()) || have_enough_left(reset)) continue;
+    // A later reset may have gone back to the old voters.
+    if (voter_list_of(show_) == reset.old_voter_list()) continue;
     return std::ranges::find_if_not(reset.old_voters(), [&](const auto& it) { return has_left(it, reset); })->name();
   }
   return {};

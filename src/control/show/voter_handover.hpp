@@ -27,7 +27,7 @@ class VoterHandover {
   std::string waits_for() const;
 
  private:
-  bool is_under_way(const proto::ShowReceipt& reset) const;
+  bool have_enough_left(const proto::ShowReceipt& reset) const;
   bool has_reset(const Box& box, const proto::ShowReceipt& reset) const;
   bool has_left(const proto::OldVoter& voter, const proto::ShowReceipt& reset) const;
 

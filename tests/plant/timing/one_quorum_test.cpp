@@ -529,8 +529,8 @@ TEST(AReset, ChangesNoVotersWhileMostOfThemMayBeLockedBeyondASplit) {
 }
 
 /// The west, which has most of the old voters, is still heard as a reset is taken, but is told nothing until 18 s.
-void expect_one_lock_after_a_reset(std::string_view more_events) {
-  const std::string text = edited(edited(kEastAndWest, "priority1 = 100", "priority1 = 100, keeper = true"),
+void expect_one_lock_after_a_reset(std::string_view more_events, const std::string& show = kEastAndWest) {
+  const std::string text = edited(edited(show, "priority1 = 100", "priority1 = 100, keeper = true"),
                                   R"("amplifier", switch = "east")", R"("amplifier", switch = "east", keeper = true)");
   const ShowFile other_voters(edited(edited(text, ", voter = true", ""), R"("amplifier", switch = "east")",
                                      R"("amplifier", switch = "east", voter = true)"));
@@ -547,6 +547,8 @@ void expect_one_lock_after_a_reset(std::string_view more_events) {
 }
 
 TEST(AReset, GivesNoSecondLockInASplitThatComesBeforeTheOldVotersHaveIt) { expect_one_lock_after_a_reset(""); }
+
+TEST(AReset, GivesNoSecondLockInThatSplitWithAStockElection) { expect_one_lock_after_a_reset("", kStock); }
 
 TEST(AReset, GivesNoSecondLockInThatSplitThoughTheControllerRestarts) {
   expect_one_lock_after_a_reset(R"(, { at = "8.5s", for = "500ms", do = "power-off", node = "controller" })");
