@@ -26,4 +26,4 @@ Each verdict is by a model that did not write the change, and by reading, unless
 ## Night 580000871
 
 It held on 0.2.0, and now loses 51 packets, which it reports. A rack starts on an empty disk, and takes the show's newest version 0.3 s after hearing of it, behind eight cues and their commits. Until then its route has a stream's earlier identity.
-That is the open bug of a starting rack that waits behind recalls, which moved timing now brings into this night. No fix was tried. The false alarm that the night guarded against would be `wrong keep`, which its expected failure does not accept.
+That is the open bug of a starting rack that waits behind recalls, which moved timing now brings into this night. [It is mended](bugs/bug-version-waited-behind-a-proof.md). The false alarm that the night guarded against would be `wrong keep`, which its expected failure does not accept.

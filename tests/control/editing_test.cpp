@@ -137,6 +137,18 @@ TEST_F(Editing, ABurstOnOneOutputIsAcknowledgedInOrder) {
   EXPECT_EQ(playing(0), Feeds{stereo(0, 4)});
 }
 
+TEST_F(Editing, NoEditWaitsForAProofAheadOfAVersionThatAltersAStream) {
+  model.silent_streams = {1, 2};
+  model.node(0).cut = {true, true};
+  for (int i = 0; i < 40; ++i) ask(add(0, 4, 1 + i % 2), 0s);
+  ask(add(0, 4, 3), 0s);
+  const auto narrow = [](Plant& it) { std::get<media::AudioFormat>(it.streams[0].source.stream.format).channels = 1; };
+  ASSERT_EQ(ask(ApplyShow{.file = model.edited_file(narrow), .may_remove = {"*"}}).outcome, Outcome::pending);
+  model.node(0).cut = {};
+  model.run_for(2s);
+  EXPECT_EQ(playing(0), (Feeds{{{0, 1}, 0}, stereo(4, 3)}));
+}
+
 TEST_F(Editing, WhatIsOverwrittenBeforeItIsProvedIsSuperseded) {
   model.node(0).cut.blue = true;
   const Reply first = ask(add(0, 0, 1));

@@ -102,9 +102,9 @@ LocalTime OpRunner::ready_at(const proto::Op& op, LocalTime now, std::optional<m
   const bool is_patient = attachment_.reports_sent() <= inbox_.heard_on_both() + kMostReportsOnOneLeg &&
                           std::ranges::none_of(inbox_.ops(), &proto::Op::has_at);
   const std::optional<LocalTime> unproved = prover_.last_unproved(table_, outputs, now);
-  return is_patient && unproved && sample && start_up_.table_status() && start_up_.is_confirmed()
-             ? *unproved + kProofWait
-             : now;
+  if (!is_patient || !unproved || !sample || !start_up_.table_status() || !start_up_.is_confirmed()) return now;
+  // Such a stream's sender does not wait, so its routes are silent until the table has that version.
+  return has_version_that_alters_streams(table_, inbox_.ops()) ? now : *unproved + kProofWait;
 }
 
 void OpRunner::take(proto::Op op, LocalTime now, std::optional<media::SampleTime> sample) {

@@ -461,7 +461,7 @@ Edits edits_between(const Table& table, const proto::ShowPart& old, const proto:
   return std::move(edits).make();
 }
 
-bool has_version_that_matters(const Table& table, const std::deque<proto::Op>& ops) {
+bool has_version_that_alters_streams(const Table& table, const std::deque<proto::Op>& ops) {
   if (std::ranges::none_of(ops, &proto::Op::has_show)) return false;
   std::map<StreamKey, Source> known;
   for (const auto& [key, source] : table.sources()) known.emplace(key, *source);
@@ -475,15 +475,22 @@ bool has_version_that_matters(const Table& table, const std::deque<proto::Op>& o
       known.merge(named);
       continue;
     }
-    proto::ShowPart show = op.show();
-    show.set_id(table.show().id());
-    show.set_number(table.show().number());
-    if (show.SerializeAsString() != table.show().SerializeAsString()) return true;
     for (const auto& [key, source] : known) {
       if (named.contains(key) ? named.at(key) != source : !is_foreign_key(key)) return true;
     }
   }
   return false;
+}
+
+bool has_version_that_matters(const Table& table, const std::deque<proto::Op>& ops) {
+  const auto has_other_part = [&](const proto::Op& op) {
+    if (!op.has_show()) return false;
+    proto::ShowPart show = op.show();
+    show.set_id(table.show().id());
+    show.set_number(table.show().number());
+    return show.SerializeAsString() != table.show().SerializeAsString();
+  };
+  return std::ranges::any_of(ops, has_other_part) || has_version_that_alters_streams(table, ops);
 }
 
 bool keeps_routes(const proto::Op& op) {

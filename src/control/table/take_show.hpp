@@ -16,6 +16,9 @@ proto::ShowPart fit_to_show(Table& table, const proto::Op& op, std::uint64_t ran
 /// file has lost where they still play. So the crew's other edits stay.
 Edits edits_between(const Table& table, const proto::ShowPart& old, const proto::Op& op, const Outputs& outputs);
 
+/// Whether a version among `ops` would alter or remove a stream that the table has by then.
+bool has_version_that_alters_streams(const Table& table, const std::deque<proto::Op>& ops);
+
 /// Whether a version among `ops` would change the table's routes or streams. One that only has other labels would not.
 bool has_version_that_matters(const Table& table, const std::deque<proto::Op>& ops);
 
