@@ -1,4 +1,4 @@
-// What a packet's tag costs its sender, and a receiver that gets it on both legs.
+// What a packet's tag costs its sender, and a receiver.
 #include <benchmark/benchmark.h>
 
 #include "base/assert.hpp"
@@ -12,16 +12,12 @@ constexpr TagKeys kKeys{.count = 1};
 void tag(benchmark::State& state, Format format, bool is_checked) {
   Sender sender({0, format}, 4ms);
   sender.set_tag_keys(kKeys);
-  TagCheck check(sender.packetiser());
   std::array<std::uint8_t, wire::kMaxDatagramPayload> buffer{};
   PacketNumber packet = 0;
   for (auto _ : state) {
     const auto blank = sender.packetiser().begin(++packet, buffer, {}, sender.info());
     sender.sign(packet, MutableBytes(buffer).first(blank.packet.size()));
-    for (int copy = 0; is_checked && copy < 2; ++copy) {
-      CORVANE_ASSERT(check.passes(kKeys, blank.packet, blank.content, {}));
-      check.note_played();
-    }
+    CORVANE_ASSERT(!is_checked || find_good_tag(kKeys, blank.packet));
   }
 }
 

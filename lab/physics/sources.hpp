@@ -38,6 +38,12 @@ class Sources final : public recording::KnownContent {
   void render(StreamId stream, const media::Format& format, media::PacketNumber packet, media::SampleTime stamp,
               MutableBytes content) const override;
 
+  bool gives(StreamId stream, const media::Format& format, media::PacketNumber packet, media::SampleTime stamp,
+             Bytes content) const override {
+    return media::is_foreign(stream) ? KnownContent::gives(stream, format, packet, stamp, content)
+                                     : kind(stream).source->gives(stream, packet, stamp, content);
+  }
+
   void forecast(Forecast& forecast, StreamId stream) const override {
     if (stream >= count()) return;
     forecast.will_use(*this, kCacheLineBytes);

@@ -102,8 +102,9 @@ void TestPicture::watermark(StreamId stream, std::int64_t frame, int row, int fi
   constexpr std::size_t kMarkedBytes = 16 * kGroupBytes;
   const auto where = static_cast<std::uint64_t>((frame * height_ + row) * groups_per_row_ + first_group);
   std::uint64_t hash = Random(where).fork(stream).next();
-  for (std::size_t at = kGroupBytes - 1; at < std::min(groups.size(), kMarkedBytes); at += kGroupBytes, hash >>= 2) {
-    groups[at] ^= hash & 3;
+#pragma GCC unroll 16
+  for (std::size_t at = kGroupBytes - 1; at < kMarkedBytes; at += kGroupBytes, hash >>= 2) {
+    if (at < groups.size()) groups[at] ^= hash & 3;
   }
 }
 

@@ -15,6 +15,7 @@ class TestSignal final : public recording::Source {
 
   void render(StreamId stream, media::PacketNumber packet, media::SampleTime stamp,
               MutableBytes content) const override;
+  bool gives(StreamId stream, media::PacketNumber packet, media::SampleTime stamp, Bytes content) const override;
 
  private:
   std::uint16_t channels_;

@@ -53,7 +53,7 @@ Place Cadence::place_of(PacketNumber packet, Duration renumbering) const {
           static_cast<std::uint16_t>(packet % packets_per_frame_)};
 }
 
-std::int64_t Cadence::packets_in(Duration span) const {
+std::int64_t Cadence::packets_in_some(Duration span) const {
   if (!is_video()) return (span / 1ms * 48 + (span > 0ns ? samples_per_packet_ - 1 : 0)) / samples_per_packet_;
   const __int128_t scaled = __int128_t{span.count()} * rate_numerator_;
   const std::int64_t divisor = rate_denominator_ * kNanosecondRate;

@@ -66,7 +66,7 @@ class Cadence {
   Place place_of(PacketNumber packet, Duration renumbering = {}) const;
 
   /// The packets of the fewest frames that last for `span`. Audio fits a whole number of milliseconds exactly.
-  std::int64_t packets_in(Duration span) const;
+  std::int64_t packets_in(Duration span) const { return span == 0ns ? 0 : packets_in_some(span); }
 
   /// By how much those frames last longer than `span`.
   Duration excess_over(Duration span) const { return span == 0ns ? span : length_of(packets_in(span)) - span; }
@@ -85,6 +85,7 @@ class Cadence {
   SampleTime nearest_stamp(std::uint32_t timestamp, ShowTime near) const;
 
  private:
+  std::int64_t packets_in_some(Duration span) const;
   Duration length_of(std::int64_t packets) const;
   SampleTime frame_stamp(std::int64_t frame) const;
   std::int64_t frame_start(std::int64_t frame, std::int64_t ticks_per_second) const;

@@ -5,18 +5,12 @@
 #include <optional>
 #include <vector>
 
-#include "base/bytes.hpp"
 #include "base/forecast.hpp"
 #include "base/ids.hpp"
 #include "base/time.hpp"
 #include "media/cadence.hpp"
 
 namespace corvane::media {
-
-/// For comparing copies within this process. `content` fits a datagram.
-std::uint32_t content_digest(Bytes content);
-
-void forecast_content_digest(Forecast& forecast, std::size_t longest);
 
 /// When the two legs differ, nothing says which is right. But a leg that brings two different copies has a forger on
 /// it. Safe in real time, once it is made.

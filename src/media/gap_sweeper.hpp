@@ -43,6 +43,11 @@ class GapSweeper {
   /// Says when it next needs to run.
   ShowTime run();
 
+  void forecast(Forecast& forecast) const {
+    forecast.will_read(this, &outages_known_until_);
+    forecast.will_read(reinterpret_cast<const char*>(this + 1) - 1);  // where `outages_` keeps its size
+  }
+
  private:
   struct Silence {
     Outage outage;

@@ -4,6 +4,7 @@
 #include <array>
 #include <boost/lockfree/spsc_queue.hpp>
 
+#include "base/forecast.hpp"
 #include "base/published.hpp"
 #include "base/relaxed.hpp"
 #include "media/latency.hpp"
@@ -35,6 +36,8 @@ class LatencyListener {
 
   /// Whether a change that this device missed may have given it another latency of its own by that stamp.
   bool is_in_doubt(ShowTime stamp);
+
+  void forecast(Forecast& forecast) const { forecast.will_read(&agreed_offset_); }
 
   // For control.
 

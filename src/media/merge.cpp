@@ -40,6 +40,12 @@ Merge::Run Merge::run_from(PacketNumber first, PacketNumber end) const {
     return slot.in_time ? std::nullopt : std::optional(slot.seen ? GapCause::late : if_unseen);
   };
   Run run{first, first, cause_of(history_of(first))};
+  // Nearly every packet has come in time on both legs.
+  std::int32_t least_ns = std::numeric_limits<std::int32_t>::max();
+  for (; run.end < end && is_in_time_on_both(run.end); ++run.end)
+    least_ns = std::min(least_ns, history_of(run.end).first_margin_ns);
+  if (run.end > first) run.least_margin = Duration{least_ns};
+  for (const Leg leg : kLegs) run.legs[leg].received = static_cast<std::uint64_t>(run.end - first);
   while (run.end < end) {
     const Slot& slot = history_of(run.end);
     if (cause_of(slot) != run.cause) break;
@@ -79,12 +85,6 @@ void Merge::describe_skew(RouteStats& stats) const {
 void Merge::reset_skew() {
   worst_skew_ = total_skew_ = {};
   pairs_ = 0;
-}
-
-const Merge::Slot& Merge::history_of(PacketNumber packet) const {
-  static constexpr Slot kNothingCame;
-  const Slot& slot = slots_[static_cast<std::size_t>(packet & mask_)];
-  return slot.packet == packet ? slot : kNothingCame;
 }
 
 }  // namespace corvane::media

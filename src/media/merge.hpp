@@ -73,6 +73,7 @@ class Merge {
     forecast.will_read(&slots_[from], std::min(count, slots_.size() - from) * sizeof(Slot));
   }
 
+  bool has_seen(PacketNumber packet) const { return history_of(packet).seen != 0; }
   bool is_in_time(PacketNumber packet) const { return history_of(packet).in_time != 0; }
   bool is_in_time_on_both(PacketNumber packet) const { return history_of(packet).in_time == kBothLegs; }
 
@@ -125,7 +126,11 @@ class Merge {
     return packet < overflow_until_ && packet >= overflow_from_ ? overflow_legs_ : 0;
   }
   Slot& slot_of(PacketNumber packet) { return slots_[static_cast<std::size_t>(packet & mask_)]; }
-  const Slot& history_of(PacketNumber packet) const;
+  const Slot& history_of(PacketNumber packet) const {
+    static constexpr Slot kNothingCame;
+    const Slot& slot = slots_[static_cast<std::size_t>(packet & mask_)];
+    return slot.packet == packet ? slot : kNothingCame;
+  }
   void measure(Slot& slot, Leg leg, Duration margin);
 
   std::vector<Slot> slots_;

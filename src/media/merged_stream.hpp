@@ -53,7 +53,13 @@ class MergedStream {
   /// True if the copy came in time. The stream must have a route.
   bool offer(const Copy& copy, ShowTime now);
 
-  /// The same, for silent outputs, which begin where `old_shift` puts the copy.
+  /// Whether offer() would only count the copy, as one that came after another of its packet.
+  bool would_only_count(const Copy& copy) const {
+    if (!alignment_.is_steady(copy.shift) || copy.packet < latency_from_) return false;
+    return copy.margin > 0ns ? merge_.is_in_time(copy.packet) : merge_.has_seen(copy.packet);
+  }
+
+  /// The same as offer(), for silent outputs, which begin where `old_shift` puts the copy.
   bool offer_in_old_place(const Copy& copy, Duration old_shift, ShowTime now);
 
   /// A packet of another stream has just come in place of this one's, which is the cause of any gap at that time.

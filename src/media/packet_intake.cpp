@@ -16,26 +16,36 @@ bool has_its_tag(const Subscription& subscription, Leg leg, const wire::Datagram
   return false;
 }
 
-/// For a packet that is sound RTP.
-bool is_from_its_sender(Subscription& subscription, Leg leg, const wire::Datagram& datagram, LocalTime arrived,
-                        PlayerActions& actions, std::optional<std::uint32_t> digest = {}) {
+/// For a packet that is sound RTP, and has that `digest` of its content.
+[[gnu::always_inline]] inline bool is_from_its_sender(Subscription& subscription, Leg leg,
+                                                      const wire::Datagram& datagram, LocalTime arrived,
+                                                      PlayerActions& actions, std::uint32_t digest) {
+  if (!subscription.sources) return true;
+  const wire::RtpHeader header = wire::rtp_header_of(datagram.payload);
+  const SourceFilter::Source source{datagram.source.address, header.ssrc};
+  if (!subscription.sources->is_chosen(leg, source) && !has_its_tag(subscription, leg, datagram, actions)) return false;
+  return subscription.sources->takes({.leg = leg,
+                                      .source = source,
+                                      .key = std::uint64_t{header.timestamp} << 32 | header.sequence,
+                                      .arrived = arrived,
+                                      .port = datagram.source.port,
+                                      .digest = digest},
+                                     subscription.last_arrival);
+}
+
+bool is_from_its_foreign_sender(Subscription& subscription, Leg leg, const wire::Datagram& datagram,
+                                LocalTime arrived) {
   const wire::RtpPacket rtp = *wire::parse_rtp(datagram.payload);
   SourceFilter::Packet packet{
       leg, {datagram.source.address, rtp.header.ssrc}, std::uint64_t{rtp.header.timestamp} << 32, rtp.payload, arrived};
-  if (!subscription.repacketiser) {
-    if (!subscription.sources->is_chosen(leg, packet.source) && !has_its_tag(subscription, leg, datagram, actions))
-      return false;
-    packet.key |= rtp.header.sequence;
-    packet.port = datagram.source.port;
-    packet.digest = digest;
-  } else if (subscription.packetiser.cadence().is_video()) {
+  if (subscription.packetiser.cadence().is_video()) {
     // Other makers' packets may be numbered differently on each leg, so a first row and pixel stand for the number.
     packet.content = rtp.payload.subspan(2);
     packet.key |= load_be<std::uint32_t>(&packet.content[2]) ^ rtp.payload.size() << 21;
   } else {
     packet.key |= rtp.payload.size();
   }
-  if (subscription.repacketiser) packet.sequence = rtp.header.sequence;
+  packet.sequence = rtp.header.sequence;
   return subscription.sources->takes(packet, subscription.last_arrival);
 }
 
@@ -78,19 +88,23 @@ Verdict PacketIntake::on_datagram(Leg leg, const wire::Datagram& datagram, Local
 
 [[gnu::always_inline]] inline Verdict PacketIntake::take(Subscription& subscription, Leg leg,
                                                          const wire::Datagram& datagram, LocalTime arrived) {
+  if (const std::optional<Verdict> verdict = take_again(subscription, leg, datagram, arrived)) return *verdict;
   const auto opened = subscription.packetiser.open(datagram.payload);
   if (!opened || (opened->ssrc ^ rules_.plant_id) != subscription.packetiser.ssrc()) [[unlikely]] {
     refuse(subscription, datagram.payload, arrived);
     return opened ? Verdict::unwanted : Verdict::malformed;
   }
-  if (rules_.tag_keys.count > 0 && !passes_tag_check(subscription, datagram.payload, opened->content, arrived))
-    return Verdict::unwanted;
-  const std::uint32_t digest = content_digest(opened->content);
-  if (subscription.sources && !is_from_its_sender(subscription, leg, datagram, arrived, actions_, digest))
-      [[unlikely]] {
-    refuse(subscription, datagram.payload, arrived);
-    return Verdict::unwanted;
+  std::optional<GoodTag> tag;
+  if (rules_.tag_keys.count > 0) {
+    tag = find_good_tag(rules_.tag_keys, datagram.payload, &digests_);
+    if (!tag) [[unlikely]] {
+      actions_.copies_differ(subscription.stream);
+      return refuse(subscription, datagram.payload, arrived);
+    }
   }
+  const PacketDigest digest = digest_of(datagram.payload, opened->content);
+  if (!is_from_its_sender(subscription, leg, datagram, arrived, actions_, digest.content)) [[unlikely]]
+    return refuse(subscription, datagram.payload, arrived);
   if (!clock_.is_set()) {
     subscription.note_arrival(leg, arrived);
     return Verdict::taken;
@@ -104,7 +118,7 @@ Verdict PacketIntake::on_datagram(Leg leg, const wire::Datagram& datagram, Local
   const auto packet = cadence.packet_at(opened->place, at_sender, opened->renumbering.total);
   if (!packet) return Verdict::malformed;
   // A packet that is too far off to be played may be from another time, and so have been given the wrong number.
-  if (rules_.tag_keys.count > 0 && subscription.tags.is_replayed_at(cadence.stamp(*packet)) &&
+  if (tag && tag->is_replayed_at(cadence.stamp(*packet)) &&
       abs(time_of(cadence.stamp(*packet)) - at_sender) < 2 * kLongestLatency) [[unlikely]]
     return Verdict::malformed;
   const auto sequence_offset = static_cast<std::uint16_t>(opened->sequence - *packet);
@@ -121,14 +135,8 @@ Verdict PacketIntake::on_datagram(Leg leg, const wire::Datagram& datagram, Local
                                                                  subscription.settled_shift.value_or(shift)})));
   Copy copy = Copy::place(cadence, subscription.merged.latency(), leg, *packet, shift, clock_.show_time_of(arrived),
                           opened->content);
-  if (copy.margin > -kSettleAfter && !copy.is_stray(clock_.now()) &&
-      !subscription.copies.agrees(leg, *packet, digest, arrived)) [[unlikely]]
-    actions_.copies_differ(subscription.stream);
-  if (subscription.copies.is_distrusted(leg, arrived, subscription.last_arrival) && rules_.tag_keys.count == 0)
-      [[unlikely]] {
-    refuse(subscription, datagram.payload, arrived);
-    return Verdict::unwanted;
-  }
+  if (!is_trusted(subscription, copy, *packet, digest.content, arrived)) [[unlikely]]
+    return refuse(subscription, datagram.payload, arrived);
   // A packet that was on its way while both ends jumped far says nothing of where outputs sound.
   if (subscription.settled_shift != shift && !opened->renumbering.age && !own.age && copy.margin > 0ns &&
       !copy.is_stray(clock_.now())) [[unlikely]]
@@ -146,14 +154,38 @@ Verdict PacketIntake::on_datagram(Leg leg, const wire::Datagram& datagram, Local
   if (!copy.shares_time) [[unlikely]]
     copy.shares_time = may_share_founding(opened->renumbering, opened->sequence);
   offer(subscription, copy, arrived);
+  if (subscription.lanes) tell_standby_of_place(subscription, copy, clock_.now());
+  if (!copy.unsettled) subscription.firsts.add(datagram.payload, digest, opened->content, *packet, shift);
   return Verdict::taken;
 }
 
-bool PacketIntake::passes_tag_check(Subscription& subscription, Bytes packet, Bytes content, LocalTime arrived) {
-  if (subscription.tags.passes(rules_.tag_keys, packet, content, arrived, &digests_)) return true;
-  actions_.copies_differ(subscription.stream);
-  refuse(subscription, packet, arrived);
-  return false;
+/// The short way, for a copy that has the same bytes as an earlier one and is only to be counted. It does all that
+/// concerns its leg. The rest would be left undone too if that leg were down. Nothing, if the copy needs the long way.
+[[gnu::always_inline]] inline std::optional<Verdict> PacketIntake::take_again(Subscription& subscription, Leg leg,
+                                                                              const wire::Datagram& datagram,
+                                                                              LocalTime arrived) {
+  const std::optional<FirstCopies::Found> first = subscription.firsts.find(datagram.payload);
+  if (!first) return std::nullopt;
+  MergedStream& stream = subscription.merged;
+  const Copy copy = Copy::place(subscription.packetiser.cadence(), stream.latency(), leg, first->sent, first->shift,
+                                clock_.show_time_of(arrived), first->content);
+  if (copy.margin < -kLateMemory || !(stream.playouts().empty() || stream.would_only_count(copy))) [[unlikely]]
+    return std::nullopt;
+  if (!is_from_its_sender(subscription, leg, datagram, arrived, actions_, first->content_digest) ||
+      !is_trusted(subscription, copy, first->sent, first->content_digest, arrived)) [[unlikely]]
+    return refuse(subscription, datagram.payload, arrived);
+  offer(subscription, copy, arrived);
+  return Verdict::taken;
+}
+
+/// Compares the copy with the others of its packet, and says whether its leg may be played.
+[[gnu::always_inline]] inline bool PacketIntake::is_trusted(Subscription& subscription, const Copy& copy,
+                                                            PacketNumber sent, std::uint32_t digest,
+                                                            LocalTime arrived) {
+  if (copy.margin > -kSettleAfter && !copy.is_stray(clock_.now()) &&
+      !subscription.copies.agrees(copy.leg, sent, digest, arrived)) [[unlikely]]
+    actions_.copies_differ(subscription.stream);
+  return rules_.tag_keys.count > 0 || !subscription.copies.is_distrusted(copy.leg, arrived, subscription.last_arrival);
 }
 
 // Times that have only drifted apart count as one. A sender that has drifted looks just like packets that are slow, and
@@ -172,16 +204,18 @@ Duration PacketIntake::hear_latency(Bytes extension, std::uint16_t sequence_offs
   return claim ? latency_.hear(*claim, stamp, clock_.local_now()) : 0ns;
 }
 
-void PacketIntake::refuse(Subscription& subscription, Bytes packet, LocalTime arrived) const {
-  if (!wire::parse_rtp(packet)) return;
-  subscription.heard.refusal.set(arrived);
-  subscription.merged.note_wrong_stream(clock_.now());
+Verdict PacketIntake::refuse(Subscription& subscription, Bytes packet, LocalTime arrived) const {
+  if (wire::parse_rtp(packet)) {
+    subscription.heard.refusal.set(arrived);
+    subscription.merged.note_wrong_stream(clock_.now());
+  }
+  return Verdict::unwanted;
 }
 
 Verdict PacketIntake::take_foreign(Subscription& subscription, Leg leg, const wire::Datagram& datagram,
                                    LocalTime arrived) {
   const bool is_sound = subscription.repacketiser->is_sound(datagram.payload);
-  if (!is_sound || !is_from_its_sender(subscription, leg, datagram, arrived, actions_)) {
+  if (!is_sound || !is_from_its_foreign_sender(subscription, leg, datagram, arrived)) {
     refuse(subscription, datagram.payload, arrived);
     return is_sound ? Verdict::unwanted : Verdict::malformed;
   }
@@ -204,6 +238,7 @@ Verdict PacketIntake::take_foreign(Subscription& subscription, Leg leg, const wi
         Copy::place(cadence, subscription.merged.latency(), leg, packet, shift, clock_.show_time_of(arrived), content);
     if (latency_.is_in_doubt(clock_.now() + clock_.renumbering().total)) copy.senders_latency = -1ms;
     offer(subscription, copy, arrived);
+    if (subscription.lanes) tell_standby_of_place(subscription, copy, clock_.now());
   }
   if (subscription.lanes && subscription.lanes->foreign)
     subscription.lanes->foreign->follow(*subscription.repacketiser);
@@ -226,10 +261,7 @@ Verdict PacketIntake::take_foreign(Subscription& subscription, Leg leg, const wi
     in_time = begins_in_old_place ? stream.offer_in_old_place(copy, *subscription.settled_shift, clock_.now())
                                   : stream.offer(copy, clock_.now());
   }
-  if (subscription.lanes) tell_standby_of_place(subscription, copy, clock_.now());
-  if (!in_time) return;
-  subscription.note_arrival(copy.leg, arrived, copy.packet);
-  if (rules_.tag_keys.count > 0) subscription.tags.note_played();
+  if (in_time) subscription.note_arrival(copy.leg, arrived, copy.packet);
 }
 
 }  // namespace corvane::media

@@ -31,13 +31,21 @@ class PacketIntake {
   void foresee(std::span<const Bytes> payloads) { digests_.foresee(payloads); }
   Verdict on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived);
 
+  void forecast(Forecast& forecast) const {
+    forecast.will_read(this, &digests_);
+    latency_.forecast(forecast);
+  }
+
  private:
   Verdict take(Subscription& subscription, Leg leg, const wire::Datagram& datagram, LocalTime arrived);
   Verdict take_foreign(Subscription& subscription, Leg leg, const wire::Datagram& datagram, LocalTime arrived);
-  bool passes_tag_check(Subscription& subscription, Bytes packet, Bytes content, LocalTime arrived);
+  std::optional<Verdict> take_again(Subscription& subscription, Leg leg, const wire::Datagram& datagram,
+                                    LocalTime arrived);
+  bool is_trusted(Subscription& subscription, const Copy& copy, PacketNumber sent, std::uint32_t digest,
+                  LocalTime arrived);
   Duration hear_latency(Bytes extension, std::uint16_t sequence_offset, ShowTime stamp);
   bool may_share_founding(const Renumbering& sender, std::uint16_t sequence) const;
-  void refuse(Subscription& subscription, Bytes packet, LocalTime arrived) const;
+  Verdict refuse(Subscription& subscription, Bytes packet, LocalTime arrived) const;
   void offer(Subscription& subscription, const Copy& copy, LocalTime arrived);
 
   const MediaClock& clock_;
@@ -45,8 +53,8 @@ class PacketIntake {
   PatchFence& fence_;
   PlayerActions& actions_;
   IntakeRules rules_;
-  LatencyListener latency_;
   BodyDigests digests_;
+  LatencyListener latency_;
 };
 
 }  // namespace corvane::media

@@ -1,7 +1,6 @@
 #include "media/packet_tag.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <span>
 
 #include "base/assert.hpp"
@@ -9,9 +8,6 @@
 
 namespace corvane::media {
 namespace {
-
-/// A copy that is further behind the first is checked in full.
-constexpr Duration kUsualSkew = 8ms;
 
 /// The second half of a key is for the second step.
 constexpr std::size_t kSecondKeyAt = 16;
@@ -38,23 +34,6 @@ SecondStep second_step(Bytes packet, std::uint64_t body_digest, std::uint8_t era
 }
 
 std::uint64_t tag_of(std::uint64_t second_digest, std::uint8_t era) { return second_digest << 8 | era; }
-
-/// The era of the packet, if any pair of its contributing sources is a good tag.
-std::optional<std::uint8_t> find_good_tag(const TagKeys& keys, Bytes packet, BodyDigests* ahead) {
-  const std::size_t end = end_of_sources(packet);
-  if (end < wire::kRtpHeaderSize + kPacketTagSize) return std::nullopt;
-  for (const TagKeys::Key& key : std::span(keys.all).first(keys.count)) {
-    const bool is_ahead = ahead != nullptr && &key == keys.all.data();
-    const std::uint64_t body = is_ahead ? ahead->of(key, packet) : siphash(key.data(), body_of(packet));
-    // The last pair is tried first, since the source's tags come before the packet's.
-    for (std::size_t pair = (end - wire::kRtpHeaderSize) / kPacketTagSize; pair > 0; --pair) {
-      const auto shown = load_be<std::uint64_t>(&packet[wire::kRtpHeaderSize + (pair - 1) * kPacketTagSize]);
-      const auto era = static_cast<std::uint8_t>(shown);
-      if (shown == tag_of(siphash(&key[kSecondKeyAt], second_step(packet, body, era)), era)) return era;
-    }
-  }
-  return std::nullopt;
-}
 
 /// The pairs of contributing sources that are still zero.
 MutableBytes room_for_tags(MutableBytes packet) {
@@ -109,29 +88,22 @@ std::uint64_t BodyDigests::of(const TagKeys::Key& key, Bytes packet) {
   return digests_[0];
 }
 
-TagCheck::TagCheck(const Packetiser& packetiser)
-    : played_(
-          std::bit_ceil(static_cast<std::size_t>(seconds(kUsualSkew) * packetiser.cadence().packets_per_second()))) {}
-
-bool TagCheck::passes(const TagKeys& keys, Bytes packet, Bytes content, LocalTime arrived, BodyDigests* ahead) {
-  last_.reset();
-  const auto sequence = load_be<std::uint16_t>(&packet[2]);
-  const std::uint64_t header_digest = siphash(keys.all[0].data(), {packet.data(), content.data()});
-  if (const Passed& first = played_[sequence & (played_.size() - 1)];
-      first.header_digest == header_digest && abs(arrived - first.arrived) < kUsualSkew) {
-    last_ = first;
-    return true;
+std::optional<GoodTag> find_good_tag(const TagKeys& keys, Bytes packet, BodyDigests* ahead) {
+  const std::size_t end = end_of_sources(packet);
+  if (end < wire::kRtpHeaderSize + kPacketTagSize) return std::nullopt;
+  for (const TagKeys::Key& key : std::span(keys.all).first(keys.count)) {
+    const bool is_ahead = ahead != nullptr && &key == keys.all.data();
+    const std::uint64_t body = is_ahead ? ahead->of(key, packet) : siphash(key.data(), body_of(packet));
+    // The last pair is tried first, since the source's tags come before the packet's.
+    for (std::size_t pair = (end - wire::kRtpHeaderSize) / kPacketTagSize; pair > 0; --pair) {
+      const auto shown = load_be<std::uint64_t>(&packet[wire::kRtpHeaderSize + (pair - 1) * kPacketTagSize]);
+      const auto era = static_cast<std::uint8_t>(shown);
+      if (shown == tag_of(siphash(&key[kSecondKeyAt], second_step(packet, body, era)), era)) return GoodTag{era};
+    }
   }
-  const std::optional<std::uint8_t> era = find_good_tag(keys, packet, ahead);
-  if (!era) return false;
-  last_ = {header_digest, arrived, sequence, *era};
-  return true;
+  return std::nullopt;
 }
 
-bool TagCheck::is_replayed_at(SampleTime stamp) const { return last_ && last_->era != era_of(stamp); }
-
-void TagCheck::note_played() {
-  if (last_) played_[last_->sequence & (played_.size() - 1)] = *last_;
-}
+bool GoodTag::is_replayed_at(SampleTime stamp) const { return era != era_of(stamp); }
 
 }  // namespace corvane::media

@@ -8,10 +8,8 @@
 #include <cstdint>
 #include <optional>
 #include <span>
-#include <vector>
 
 #include "base/bytes.hpp"
-#include "base/forecast.hpp"
 #include "base/time.hpp"
 #include "media/packetiser.hpp"
 
@@ -61,37 +59,15 @@ class BodyDigests {
   std::array<std::uint64_t, kTagBatch> digests_{};
 };
 
-/// A receiver's check of one stream's tags. Safe in real time, once it is made.
-class TagCheck {
- public:
-  explicit TagCheck(const Packetiser& packetiser);
+/// What a good tag says of its packet's stamp.
+struct GoodTag {
+  std::uint8_t era = 0;
 
-  /// `content` is the end of `packet`, which is sound RTP.
-  bool passes(const TagKeys& keys, Bytes packet, Bytes content, LocalTime arrived, BodyDigests* ahead = nullptr);
-
-  /// Whether the packet that last passed was made whole wraps of the RTP timestamp away from `stamp`.
+  /// Whether the packet was made whole wraps of the RTP timestamp away from `stamp`.
   bool is_replayed_at(SampleTime stamp) const;
-
-  /// Every route has taken the packet that last passed. No later copy's content can be played, so only its header is
-  /// checked.
-  void note_played();
-
-  void forecast(Forecast& forecast) const {
-    const std::size_t next = last_ ? (last_->sequence + 1U) & (played_.size() - 1) : 0;
-    forecast.will_read(&played_[next], 2 * sizeof(Passed));
-  }
-
- private:
-  /// Of a packet with a good tag.
-  struct Passed {
-    std::uint64_t header_digest = 0;
-    LocalTime arrived;
-    std::uint16_t sequence = 0;
-    std::uint8_t era = 0;
-  };
-
-  std::optional<Passed> last_;
-  std::vector<Passed> played_;  ///< by sequence number
 };
+
+/// Of any pair of its contributing sources. `packet` is sound RTP. Safe in real time.
+std::optional<GoodTag> find_good_tag(const TagKeys& keys, Bytes packet, BodyDigests* ahead = nullptr);
 
 }  // namespace corvane::media

@@ -39,7 +39,10 @@ void Player::note_stall(LocalTime from) {
 }
 
 void Player::forecast(Forecast& forecast) {
-  forecast.will_use(*this);
+  forecast.will_read(this, &fence_);
+  forecast.will_read(mapping_.news(), &heard_until_);
+  if (!index_.all().empty()) intake_.forecast(forecast);
+  sweeper_.forecast(forecast);
   steps_.forecast(forecast);
   index_.forecast(forecast, sweeper_.is_due_soon());
   is_forecast_ = !forecast.is_full();

@@ -39,6 +39,11 @@ template <int kBits>
 HWY_INLINE Words rotate_left(Words words) {
   if constexpr (kBits == 32) {
     return hn::BitCast(kTag, hn::Shuffle2301(hn::BitCast(hn::Repartition<std::uint32_t, Tag>(), words)));
+  } else if constexpr (kBits == 16 && HWY_TARGET == HWY_AVX2) {
+    alignas(16) static constexpr std::array<std::uint8_t, 16> kFrom{6,  7,  0, 1, 2,  3,  4,  5,
+                                                                    14, 15, 8, 9, 10, 11, 12, 13};
+    const hn::Repartition<std::uint8_t, Tag> bytes;
+    return hn::BitCast(kTag, hn::TableLookupBytes(hn::BitCast(bytes, words), hn::LoadDup128(bytes, kFrom.data())));
   } else {
     return hn::RotateRight<64 - kBits>(words);
   }
@@ -154,13 +159,34 @@ void hash_lanes(const std::uint8_t* key, std::span<const Bytes> some, std::uint6
   for (std::size_t lane = 0; lane < some.size(); ++lane) digests[lane] = __builtin_bswap64(found[lane]);
 }
 
+/// A vector takes as long as its longest message, so the longer half of two vectors' messages go together.
+void hash_by_length(const std::uint8_t* key, std::span<const Bytes> messages, std::uint64_t* digests) {
+  std::array<std::size_t, 2 * kLanes> places;
+  std::array<Bytes, 2 * kLanes> sorted;
+  for (std::size_t each = 0; each < messages.size(); ++each) {
+    std::size_t place = 0;
+    for (std::size_t rival = 0; rival < messages.size(); ++rival)
+      place += messages[rival].size() + (rival < each ? 1 : 0) > messages[each].size() ? 1 : 0;
+    sorted[places[each] = place] = messages[each];
+  }
+  std::array<std::uint64_t, 2 * kLanes> found;
+  hash_lanes(key, std::span(sorted).first(kLanes), found.data());
+  const std::span<const Bytes> rest = std::span(sorted).subspan(kLanes, messages.size() - kLanes);
+  if (rest.size() >= kFewest) {
+    hash_lanes(key, rest, &found[kLanes]);
+  } else {
+    for (std::size_t each = 0; each < rest.size(); ++each) found[kLanes + each] = siphash(key, rest[each]);
+  }
+  for (std::size_t each = 0; each < messages.size(); ++each) digests[each] = found[places[each]];
+}
+
 /// Returns how many of the first messages it has done.
 std::size_t hash_in_vectors(const std::uint8_t* key, std::span<const Bytes> messages, std::uint64_t* digests) {
   std::size_t done = 0;
   while (messages.size() - done >= kFewest) {
-    const std::size_t count = std::min(messages.size() - done, kLanes);
-    hash_lanes(key, messages.subspan(done, count), digests + done);
-    done += count;
+    const std::span<const Bytes> some = messages.subspan(done, std::min(messages.size() - done, 2 * kLanes));
+    some.size() > kLanes ? hash_by_length(key, some, digests + done) : hash_lanes(key, some, digests + done);
+    done += some.size();
   }
   return done;
 }

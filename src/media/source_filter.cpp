@@ -34,8 +34,8 @@ std::uint16_t pairing_port(const PerLeg<wire::Ipv4>& addresses) {
 }
 
 SourceFilter::SourceFilter(const Stream& stream, Duration latency)
-    : timeout_(kSenderTimeout + picture_time(Cadence(stream.format))),
-      probe_life_(latency + 2 * kSenderTimeout),
+    : probe_life_(latency + 2 * kSenderTimeout),
+      timeout_(kSenderTimeout + picture_time(Cadence(stream.format))),
       fixed_{stream.flows.red.source, stream.flows.blue.source} {}
 
 bool SourceFilter::takes(const Packet& packet, const Arrivals& playable) {
@@ -117,25 +117,43 @@ void SourceFilter::choose(Leg leg, Source source, LocalTime now) {
   newer_ = fixed_[leg] != wire::Ipv4{} && fixed_[other(leg)] == wire::Ipv4{} ? other(leg) : leg;
 }
 
-void SourceFilter::compare(const Packet& packet) {
+inline void SourceFilter::compare(const Packet& packet) {
   const auto digest = [&] {
     return packet.digest ? *packet.digest : XXH3_64bits(packet.content.data(), packet.content.size());
   };
-  for (Probe& probe : probes_[other(packet.leg)]) {
+  const Leg theirs = other(packet.leg);
+  std::uint8_t& used = probes_used_[theirs];
+  for (PerLeg<Probe>& both : std::span(probes_).first(used)) {
+    Probe& probe = both[theirs];
     if (probe.key != packet.key || probe.expires <= packet.arrived) continue;
-    probe.expires.reset();
+    probe.expires = kSpent;
+    while (used > 0 && probes_[used - 1][theirs].expires <= packet.arrived - probe_life_) --used;
+    const bool agrees = probe.digest == digest();
+    if (agrees && proved_ == chosen_ && chosen_[theirs] == probe.source && chosen_[packet.leg] == packet.source) return;
     PerLeg<Source> pair{probe.source, probe.source};
     pair[packet.leg] = packet.source;
-    return judge(pair, probe.digest == digest(), packet.arrived);
+    return judge(pair, agrees, packet.arrived);
   }
-  auto& own = probes_[packet.leg];
-  auto free = std::ranges::find_if(own, [&](const Probe& probe) { return probe.expires <= packet.arrived; });
+  if (Probe* free = find_free_probe(packet))
+    *free = {packet.key, digest(), packet.arrived + probe_life_, packet.source};
+}
+
+inline SourceFilter::Probe* SourceFilter::find_free_probe(const Packet& packet) {
+  const Leg leg = packet.leg;
+  std::uint8_t& used = probes_used_[leg];
+  for (PerLeg<Probe>& both : std::span(probes_).first(used)) {
+    if (both[leg].expires <= packet.arrived) return &both[leg];
+  }
+  if (used < kProbes) {
+    most_used_ = std::max(most_used_, ++used);
+    return &probes_[used - 1][leg];
+  }
   // A leg that has just come must not wait for probes that the other leg lost, so half of them follow the newest
   // packets.
-  const bool is_on_trial = last_stranger_ > packet.arrived - timeout_ && !(chosen_.red && chosen_.blue);
-  if (free == own.end() && is_on_trial)
-    free = std::ranges::min_element(own.begin() + own.size() / 2, own.end(), {}, &Probe::expires);
-  if (free != own.end()) *free = {packet.key, digest(), packet.arrived + probe_life_, packet.source};
+  const bool is_on_trial = !(chosen_.red && chosen_.blue) && last_stranger_ > packet.arrived - timeout_;
+  const auto expiry = [leg](const PerLeg<Probe>& both) { return both[leg].expires; };
+  return is_on_trial ? &(*std::ranges::min_element(probes_.begin() + kProbes / 2, probes_.end(), {}, expiry))[leg]
+                     : nullptr;
 }
 
 void SourceFilter::judge(const PerLeg<Source>& pair, bool agrees, LocalTime now) {

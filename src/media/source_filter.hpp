@@ -3,9 +3,12 @@
 
 #include <array>
 #include <cstdint>
+#include <limits>
 #include <optional>
+#include <utility>
 
 #include "base/bytes.hpp"
+#include "base/forecast.hpp"
 #include "base/ids.hpp"
 #include "base/time.hpp"
 #include "media/stream.hpp"
@@ -55,12 +58,18 @@ class SourceFilter {
   /// The chosen source is heard, and cannot be played until it has been timed. No rival may take its place meanwhile.
   void note_on_trial(Leg leg, LocalTime now) { chosen_at_[leg] = now; }
 
+  /// For a turn like the last.
+  void forecast(Forecast& forecast) { forecast.will_read(this, probes_.data() + std::exchange(most_used_, 1) - 1); }
+
  private:
+  static constexpr LocalTime kSpent{std::numeric_limits<std::int64_t>::min()};
+  static constexpr std::size_t kProbes = 8;
+
   /// A packet that waits to be compared with the other leg's copy.
   struct Probe {
     std::uint64_t key = 0;
     std::uint64_t digest = 0;
-    std::optional<LocalTime> expires;
+    LocalTime expires = kSpent;
     Source source;
   };
 
@@ -76,21 +85,26 @@ class SourceFilter {
   LocalTime last_heard(Leg leg, const Arrivals& playable) const;
   void choose(Leg leg, Source source, LocalTime now);
   void compare(const Packet& packet);
+  Probe* find_free_probe(const Packet& packet);
   void judge(const PerLeg<Source>& pair, bool agrees, LocalTime now);
 
-  Duration timeout_;
-  Duration probe_life_;
-  PerLeg<wire::Ipv4> fixed_;  ///< by the show or the SDP
+  // What every packet reads comes first.
   PerLeg<std::optional<Source>> chosen_;
-  PerLeg<LocalTime> chosen_at_;
+  PerLeg<std::optional<Source>> proved_;            ///< the last pair that agreed
   PerLeg<std::optional<std::uint16_t>> sequences_;  ///< of the chosen sources' last packets
-  Leg newer_ = Leg::blue;                 ///< whose source was chosen last, and so gives way if the legs differ
-  PerLeg<std::optional<Source>> proved_;  ///< the last pair that agreed
+  Duration probe_life_;
+  PerLeg<std::uint8_t> probes_used_;  ///< the rest are spent
+  std::uint8_t most_used_ = 1;        ///< since the last forecast()
+  std::array<PerLeg<Probe>, kProbes> probes_;
+
+  Duration timeout_;
+  PerLeg<wire::Ipv4> fixed_;  ///< by the show or the SDP
+  PerLeg<LocalTime> chosen_at_;
+  Leg newer_ = Leg::blue;  ///< whose source was chosen last, and so gives way if the legs differ
   PerLeg<std::optional<Ban>> banned_;
   std::optional<LocalTime> last_stranger_;  ///< a packet from a source that was not chosen
   LocalTime strangers_since_;               ///< without a pause
   bool has_rival_ = false;
-  PerLeg<std::array<Probe, 8>> probes_;
 };
 
 }  // namespace corvane::media

@@ -158,10 +158,9 @@ Block StandbyPlayer::block_of(const Cadence& cadence, const Route& route, Durati
 bool StandbyPlayer::is_genuine(Subscription& subscription, Packet& packet) {
   const TagKeys& keys = plan_.get().tag_keys;
   if (keys.count == 0 || subscription.stream.dialect) return true;
-  TagCheck& tags = subscription.lanes->standbys_tags;
   if (!packet.is_genuine) {
-    packet.is_genuine = tags.passes(keys, packet.bytes, packet.content, packet.arrived, &digests_) &&
-                        !tags.is_replayed_at(subscription.packetiser.cadence().stamp(packet.sent));
+    const std::optional<GoodTag> tag = find_good_tag(keys, packet.bytes, &digests_);
+    packet.is_genuine = tag && !tag->is_replayed_at(subscription.packetiser.cadence().stamp(packet.sent));
   }
   return *packet.is_genuine;
 }

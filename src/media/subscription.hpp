@@ -6,6 +6,7 @@
 
 #include "base/relaxed.hpp"
 #include "media/copy_check.hpp"
+#include "media/first_copies.hpp"
 #include "media/merged_stream.hpp"
 #include "media/packet_tag.hpp"
 #include "media/packet_time.hpp"
@@ -27,7 +28,7 @@ struct Subscription {
       : repacketiser(joined.dialect ? std::make_unique<Repacketiser>(joined, latency) : nullptr),
         sources(has_one_sender(joined) ? nullptr : std::make_unique<SourceFilter>(joined, latency)),
         packetiser(joined),
-        tags(packetiser),
+        firsts(packetiser.cadence()),
         copies(packetiser.cadence(), latency),
         merged(joined, latency),
         stream(joined) {}
@@ -64,7 +65,7 @@ struct Subscription {
 
   /// What two lanes share. The first says here which packets a standby may play.
   struct Lanes {
-    Lanes(const Stream& joined, const Packetiser& packets) : standbys_tags(packets) {
+    Lanes(const Stream& joined, const Packetiser& packets) {
       if (joined.dialect && !packets.cadence().is_video()) foreign = std::make_unique<StandbyRepacketiser>(joined);
     }
 
@@ -76,8 +77,7 @@ struct Subscription {
 
     Shared<PacketNumber> reach{-1};  ///< the latest packet that either lane has been about to play
     PerLeg<Shared<std::uint64_t>> source{Shared<std::uint64_t>(), Shared<std::uint64_t>()};
-    Shared<Duration> shift{kNoShift};  ///< none while the outputs are out of place, or may be
-    TagCheck standbys_tags;
+    Shared<Duration> shift{kNoShift};              ///< none while the outputs are out of place, or may be
     std::unique_ptr<StandbyRepacketiser> foreign;  ///< of a foreign stream of sound
   };
 
@@ -85,7 +85,7 @@ struct Subscription {
   std::unique_ptr<Repacketiser> repacketiser;  ///< of a foreign stream
   std::unique_ptr<SourceFilter> sources;
   Packetiser packetiser;
-  TagCheck tags;
+  FirstCopies firsts;
   CopyCheck copies;
   PerLeg<std::optional<LocalTime>> last_arrival;
   PerLeg<PacketNumber> last_packet{};

@@ -36,15 +36,15 @@ void SubscriptionIndex::prefetch() const {
 
 void SubscriptionIndex::forecast(Forecast& forecast, bool sweeps) const {
   if (subscriptions_.empty()) return;
-  forecast_content_digest(forecast, longest_packet_);
+  forecast_digest(forecast, longest_packet_);
   forecast.will_read(memberships_.data(), memberships_.size() * sizeof(Membership));
   forecast.will_read(subscriptions_.data(), subscriptions_.size() * sizeof(void*));
   for (const Subscription* subscription : subscriptions_) {
     if (forecast.is_full()) return;
     forecast.will_use(*subscription, sizeof(Subscription) - sizeof(Stream));
     if (subscription->lanes) forecast.will_read(&subscription->lanes->reach, &subscription->lanes->shift);
-    if (subscription->sources) forecast.will_use(*subscription->sources);
-    subscription->tags.forecast(forecast);
+    if (subscription->sources) subscription->sources->forecast(forecast);
+    subscription->firsts.forecast(forecast);
     subscription->copies.forecast(forecast, subscription->merged.newest() + 1);
     subscription->merged.forecast(forecast, sweeps);
   }

@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "base/assert.hpp"
 #include "native/media_leg.hpp"
 
 namespace corvane::native {
@@ -11,24 +12,33 @@ namespace corvane::native {
 /// Safe in real time.
 class ArrivalBatch {
  public:
-  static constexpr std::size_t kMost = 16;
+  static constexpr std::size_t kMost = 8;
 
   explicit ArrivalBatch(Leg leg) : leg_(leg) {}
 
   Leg leg() const { return leg_; }
   std::size_t size() const { return count_; }
 
-  /// See MediaLeg::Taker::arrived(). The payload must last until flush().
-  void add(const wire::Datagram& datagram, TrueTime at, MediaLeg::Taker& taker) {
+  /// See MediaLeg::Taker::arrived(). The payload must last until flush(), which is due after kMost.
+  void add(const wire::Datagram& datagram, TrueTime at) {
+    CORVANE_ASSERT(count_ < kMost);
     payloads_[count_] = datagram.payload;
-    arrivals_[count_] = {datagram, at};
-    if (++count_ == kMost) flush(taker);
+    arrivals_[count_++] = {datagram, at};
+  }
+
+  /// Calls `before_each(payload's bytes)` too.
+  template <class Call>
+  void flush(MediaLeg::Taker& taker, const Call& before_each) {
+    if (count_ > 1) taker.foresee(std::span(payloads_).first(count_));
+    for (const auto& [datagram, at] : std::span(arrivals_).first(count_)) {
+      before_each(datagram.payload.size());
+      taker.arrived(leg_, datagram, at);
+    }
+    if (std::exchange(count_, 0) > 1) taker.foresee({});
   }
 
   void flush(MediaLeg::Taker& taker) {
-    if (count_ > 1) taker.foresee(std::span(payloads_).first(count_));
-    for (const auto& [datagram, at] : std::span(arrivals_).first(count_)) taker.arrived(leg_, datagram, at);
-    if (std::exchange(count_, 0) > 1) taker.foresee({});
+    flush(taker, [](std::size_t /*bytes*/) {});
   }
 
  private:

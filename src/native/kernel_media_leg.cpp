@@ -181,7 +181,8 @@ void KernelMediaLeg::take_arrival(const Stamped& stamped, bool is_outgoing, Take
   if (is_outgoing) has_heard_outgoing_.store(true, std::memory_order_relaxed);
   counts().frames_in.add(1);
   if (stamped.truncated || !wanted) return count_discard(stamped.truncated);
-  arrivals_.add(stamped.datagram, system_clock_.translate(stamped.by_kernel).value_or(TrueTime::never()), taker);
+  arrivals_.add(stamped.datagram, system_clock_.translate(stamped.by_kernel).value_or(TrueTime::never()));
+  if (arrivals_.size() == ArrivalBatch::kMost) arrivals_.flush(taker);
 }
 
 }  // namespace corvane::native

@@ -13,11 +13,7 @@ constexpr std::size_t kRingOverhead = 24;
 constexpr std::size_t kMostForecast = 4096;
 
 /// What the engine uses of the stack, below the copies of its frames.
-constexpr std::size_t kStackBelowCopies = 4096;
-
-std::optional<wire::Frame> open_frame(Bytes bytes) {
-  return wire::is_plain_udp(bytes) ? wire::open_plain_udp(bytes) : wire::parse_frame(bytes);
-}
+constexpr std::size_t kStackBelowCopies = 2048;
 
 void silence(ports::Bell& bell, std::span<const pollfd> polled) {
   bell.disarm();
@@ -106,28 +102,43 @@ Haul MemoryMediaLeg::read(ports::FrameReader& reader, Taker& taker) {
   std::array<std::uint8_t, ArrivalBatch::kMost * wire::kMaxFrameSize> copies;  // side by side, to touch few pages
   stack_ = copies.data();
   std::size_t taken = 0;
-  for (std::size_t used = 0; taken < kRingBatch; ++taken) {
-    if (arrivals_.size() == 0) used = 0;
-    const auto arrival = reader.take(std::span(copies).subspan(used).first<wire::kMaxFrameSize>(), now);
-    if (!arrival) break;
-    bytes_in_ += arrival->bytes.size() + kRingOverhead;
-    const std::size_t held = arrivals_.size();
-    take_arrival(*arrival, taker);
-    if (arrivals_.size() > held) used += arrival->bytes.size();
+  for (bool has_more = true; has_more;) {
+    std::size_t used = 0;
+    while (arrivals_.size() < ArrivalBatch::kMost) {
+      const auto buffer = std::span(copies).subspan(used).first<wire::kMaxFrameSize>();
+      const std::optional<ports::TimedFrame> arrival = taken < kRingBatch ? reader.take(buffer, now) : std::nullopt;
+      has_more = arrival.has_value();
+      if (!has_more) break;
+      ++taken;
+      bytes_in_ += arrival->bytes.size() + kRingOverhead;
+      if (take_arrival(*arrival)) used += arrival->bytes.size();
+    }
+    copied_ = std::max(copied_, used);
+    // The next batch comes from the switch's core while this one is checked and played.
+    arrivals_.flush(taker, [&](std::size_t bytes) {
+      if (has_more) reader.prefetch_further(bytes + wire::kUdpFrameOverhead + kRingOverhead);
+    });
   }
-  arrivals_.flush(taker);
   reader.commit();
   counts().frames_in.add(taken);
   overruns_.add(reader.overruns() - overruns_before);
   return {taken, taken == kRingBatch};
 }
 
-void MemoryMediaLeg::take_arrival(const ports::TimedFrame& arrival, Taker& taker) {
-  const Links& links = links_.get();
-  const std::optional<wire::Frame> frame = open_frame(arrival.bytes);
-  if (!frame || frame->content != wire::Content::udp || !links.joins->cover(frame->datagram, links.address))
-    return count_discard(!frame);
-  arrivals_.add(frame->datagram, arrival.at, taker);
+/// True if it has joined the batch.
+inline bool MemoryMediaLeg::take_arrival(const ports::TimedFrame& arrival) {
+  const auto take = [&](const wire::Datagram& datagram) __attribute__((always_inline)) {
+    const Links& links = links_.get();
+    const bool is_wanted = links.joins->cover(datagram, links.address);
+    is_wanted ? arrivals_.add(datagram, arrival.at) : count_discard(false);
+    return is_wanted;
+  };
+  if (wire::is_plain_udp(arrival.bytes)) [[likely]]
+    return take(wire::datagram_in(arrival.bytes));
+  const std::optional<wire::Frame> frame = wire::parse_frame(arrival.bytes);
+  if (frame && frame->content == wire::Content::udp) return take(frame->datagram);
+  count_discard(!frame);
+  return false;
 }
 
 void MemoryMediaLeg::send(const wire::Datagram& datagram, bool /*is_of_a_burst*/) {
@@ -135,13 +146,14 @@ void MemoryMediaLeg::send(const wire::Datagram& datagram, bool /*is_of_a_burst*/
   if (!links.link || links.address == wire::Ipv4{} || !links.link->has_carrier()) return counts().no_carrier.add(1);
   wire::Datagram addressed = datagram;
   addressed.source.address = links.address;
-  wire::FrameBuffer buffer;
-  const Bytes frame = wire::build_udp_frame(buffer, addressed);
+  std::array<std::uint8_t, wire::kUdpFrameOverhead> headers;
+  wire::write_udp_headers(headers, addressed);
+  const std::size_t size = headers.size() + datagram.payload.size();
   if (!sent_at_) sent_at_ = machine_now();
-  (is_standby_ ? links.link->out().standby_media : links.link->out().media).write(*sent_at_, frame);
-  bytes_out_ += frame.size() + kRingOverhead;
+  (is_standby_ ? links.link->out().standby_media : links.link->out().media).write(*sent_at_, headers, datagram.payload);
+  bytes_out_ += size + kRingOverhead;
   counts().frames_out.add(1);
-  counts().bytes_out.add(frame.size());
+  counts().bytes_out.add(size);
 }
 
 void MemoryMediaLeg::flush() {
@@ -157,9 +169,10 @@ void MemoryMediaLeg::forecast(Forecast& forecast) {
   if (!links.link) return;
   links.link->forecast(forecast, bytes_in, bytes_out);
   links.joins->forecast(forecast);
+  const std::size_t copied = std::min(std::exchange(copied_, 0), kMostForecast);
   if (bytes_in == 0 || arrivals_.leg() != Leg::red) return;
   const auto deepest = reinterpret_cast<std::uintptr_t>(stack_) - kStackBelowCopies;
-  forecast.will_read(std::bit_cast<const void*>(deepest), kStackBelowCopies + bytes_in);
+  forecast.will_read(std::bit_cast<const void*>(deepest), kStackBelowCopies + copied);
 }
 
 }  // namespace corvane::native

@@ -47,13 +47,14 @@ class MemoryMediaLeg final : public MediaLeg {
 
  private:
   Haul read(ports::FrameReader& reader, Taker& taker);
-  void take_arrival(const ports::TimedFrame& arrival, Taker& taker);
+  bool take_arrival(const ports::TimedFrame& arrival);
 
   bool is_standby_;
   bool has_armed_bell_ = false;
   std::optional<TrueTime> sent_at_;  ///< of the frames since the last flush()
   std::size_t bytes_in_ = 0;         ///< of its rings, since the last forecast()
   std::size_t bytes_out_ = 0;
+  std::size_t copied_ = 0;               ///< the most that a batch took of the stack, likewise
   const std::uint8_t* stack_ = nullptr;  ///< where read() last had its copies. It is never read
   Relaxed<std::uint64_t> overruns_;
   Published<Links> links_;

@@ -208,6 +208,18 @@ void FrameReader::prefetch_ahead() {
   fetch(next, kReadAhead / 2);
 }
 
+void FrameReader::prefetch_further(std::size_t bytes) {
+  fetched_ = std::max(fetched_, position_);
+  if (fetched_ >= written_ || index_of(fetched_) >= ring_.count_) return;
+  const FrameRing::Block& block = ring_.block_at(fetched_);
+  const std::size_t offset = std::min(offset_of(fetched_), kRecordRoom);
+  const bool is_last = serial_of(fetched_) == serial_of(written_);
+  const std::size_t until = std::min({offset + bytes, kRecordRoom, is_last ? offset_of(written_) : kRecordRoom});
+  for (std::size_t at = offset; at < until; at += kCacheLineBytes) prefetch_to_read(&block.records[at]);
+  fetched_ = until < kRecordRoom ? fetched_ - offset + until
+                                 : start_of(serial_of(fetched_) + 1, block.next.load(std::memory_order_relaxed));
+}
+
 void FrameReader::forecast(Forecast& forecast, std::size_t bytes) const {
   forecast.will_use(*this);
   forecast.will_read(ring_.positions_.written);

@@ -104,6 +104,9 @@ class alignas(64) FrameReader {
   /// Copies the oldest unread frame into `buffer`, unless its time is after `until`.
   std::optional<TimedFrame> take(std::span<std::uint8_t, wire::kMaxFrameSize> buffer, TrueTime until);
 
+  /// Asks for about so many more bytes of the unread frames. A reader that has other work spreads this over it.
+  void prefetch_further(std::size_t bytes);
+
   /// The time of the oldest unread frame, or never().
   TrueTime next_time();
 

@@ -4,7 +4,6 @@
 #include <array>
 #include <utility>
 
-#include "base/assert.hpp"
 #include "media/claims.hpp"
 #include "media/packetiser.hpp"
 #include "media/route_group.hpp"
@@ -107,8 +106,14 @@ Outcome Converters::judge_feed(const media::Block& block, StreamId stream) {
 bool Converters::play(const media::Block& block) {
   const bool is_recorded = records_packets_ || tapped_;
   const StreamId stream = is_recorded ? number_of(block.route.stream) : 0;
-  const Outcome content = is_recorded ? judge(block, stream) : Outcome::unchecked;
-  const WordClock::Tick now = clock_.tick();
+  // A lane that has fallen behind spends nothing on the content of what is too late.
+  WordClock::Tick now = last_reading_ >= block.fire_time() ? clock_.tick() : WordClock::Tick{};
+  Outcome content = Outcome::unchecked;
+  if (now.reading < block.fire_time()) {
+    if (is_recorded) content = judge(block, stream);
+    now = clock_.tick();
+  }
+  last_reading_ = now.reading;
   const bool in_time = now.reading < block.fire_time();
   if (block.group != nullptr && !in_time) return false;  // its routes with longer delays may still be in time
   using Fate = media::Claims::Fate;
@@ -160,14 +165,6 @@ void Converters::set_tone(media::OutputId output, const media::Tone& tone) {
 }
 
 bool Converters::is_intact(const media::Block& block, StreamId stream) {
-  // A simulated plant has hundreds of converters, and the stack stays in the cache where their own buffers would not.
-  std::array<std::uint8_t, wire::kMaxDatagramPayload> on_stack;
-  const auto* audio = std::get_if<media::AudioFormat>(&block.route.stream.format);
-  const bool is_shared = audio && block.route.channels < audio->channels;
-  const MutableBytes buffer = is_shared ? expected_ : on_stack;
-  CORVANE_ASSERT(block.content.size() <= buffer.size());
-  for (std::size_t at = 0; at < block.content.size(); at += 64) __builtin_prefetch(&block.content[at]);
-  const MutableBytes expected = buffer.first(block.content.size());
   media::PacketNumber sent = block.packet;
   media::SampleTime captured = block.stamp;
   if (block.displacement.packets != 0) [[unlikely]] {
@@ -175,10 +172,7 @@ bool Converters::is_intact(const media::Block& block, StreamId stream) {
     sent -= block.displacement.packets;
     captured = cadence.stamp(sent) + (block.stamp - cadence.stamp(block.packet));
   }
-  const Rendered wanted{meant_by(stream), sent, captured, expected.size()};
-  if (!is_shared || std::exchange(rendered_, wanted) != wanted)
-    known_->render(wanted.stream, block.route.stream.format, sent, captured, expected);
-  return std::equal(expected.begin(), expected.end(), block.content.begin());
+  return known_->gives(meant_by(stream), block.route.stream.format, sent, captured, block.content);
 }
 
 void Converters::tap_audio(const media::Block& block, const media::AudioFormat& format, TrueTime at) {

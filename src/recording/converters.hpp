@@ -94,21 +94,10 @@ class Converters final : public platform::Converters {
   bool muted_ = false;
   std::uint8_t replaced_ = 0;
   std::array<Numbered, 4> recent_{};
+  ShowTime last_reading_;  ///< for a block
   std::vector<media::OutputLevel> levels_;
   std::vector<show::Meaning> meanings_;
   std::array<StreamId, 64> with_test_signal_{};  ///< the first streams that the manifest lacks and that were given it
-
-  /// Which content `expected_` holds. A desk has a route for each channel of a packet.
-  struct Rendered {
-    StreamId stream = 0;
-    media::PacketNumber packet = 0;
-    media::SampleTime captured;
-    std::size_t bytes = 0;
-
-    bool operator==(const Rendered&) const = default;
-  };
-  Rendered rendered_;
-  std::array<std::uint8_t, wire::kMaxDatagramPayload> expected_{};
 
   /// The end of the last block that judge_feed() had. `until` is in its sender's count.
   struct FeedEnd {

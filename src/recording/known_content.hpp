@@ -6,6 +6,7 @@
 #include "evidence/records.hpp"
 #include "media/route.hpp"
 #include "media/sample_time.hpp"
+#include "recording/source.hpp"
 
 namespace corvane::recording {
 
@@ -17,6 +18,12 @@ class KnownContent {
   /// Safe in real time.
   virtual void render(StreamId stream, const media::Format& format, media::PacketNumber packet, media::SampleTime stamp,
                       MutableBytes content) const = 0;
+
+  /// Whether render() gives `content`, which fits a datagram. Safe in real time.
+  virtual bool gives(StreamId stream, const media::Format& format, media::PacketNumber packet, media::SampleTime stamp,
+                     Bytes content) const {
+    return is_rendered_by(content, [&](MutableBytes expected) { render(stream, format, packet, stamp, expected); });
+  }
 
   /// For a turn that renders `stream`.
   virtual void forecast(Forecast& /*forecast*/, StreamId /*stream*/) const {}

@@ -27,13 +27,6 @@ T load(const std::uint8_t* from) {
   return value;
 }
 
-std::uint16_t fold(std::uint64_t sum) {
-  sum = (sum >> 32) + (sum & 0xffff'ffff);
-  sum = (sum >> 16) + (sum & 0xffff);
-  sum = (sum >> 16) + (sum & 0xffff);
-  return static_cast<std::uint16_t>(sum + (sum >> 16));
-}
-
 /// Each lane keeps its wrapped total and the total of its high halves, from which the total of the low halves
 /// follows, so the loop has no carries to chase. `size` is at least one block.
 CORVANE_WIDE_VECTORS std::uint64_t sum_of_many(const std::uint8_t* from, std::size_t size) {
@@ -71,7 +64,7 @@ std::uint16_t internet_checksum(Bytes bytes, std::uint64_t seed) {
   const std::size_t even = bytes.size() & ~std::size_t{1};
   if (even < bytes.size()) seed += bytes[even] << 8;
   const std::uint64_t sum = even >= sizeof(Block) ? sum_of_many(bytes.data(), even) : sum_of_few(bytes.data(), even);
-  return static_cast<std::uint16_t>(~fold(ntohs(fold(sum)) + seed));
+  return checksum_of_sum(ntohs(static_cast<std::uint16_t>(~checksum_of_sum(sum))) + seed);
 }
 
 }  // namespace corvane::wire

@@ -29,30 +29,34 @@ struct IpHeader {
   Bytes options;
 };
 
-/// Writes the Ethernet and IP headers, and returns the space for `payload_size` bytes after them.
-MutableBytes begin_ip_frame(MutableBytes buffer, const IpHeader& header, std::size_t payload_size) {
+/// Writes the Ethernet and IP headers, for `payload_size` bytes after them, and returns their end.
+[[gnu::always_inline]] inline std::uint8_t* begin_ip_frame(std::uint8_t* frame, const IpHeader& header,
+                                                           std::size_t payload_size) {
   const std::size_t header_size = kIpHeaderSize + header.options.size();
-  CORVANE_ASSERT(kEthernetHeaderSize + header_size + payload_size <= std::min(buffer.size(), kMaxFrameSize));
-  write_ethernet_header(buffer.data(), mac_of(header.destination), mac_of(header.source), kEtherTypeIpv4);
+  CORVANE_ASSERT(kEthernetHeaderSize + header_size + payload_size <= kMaxFrameSize);
+  write_ethernet_header(frame, mac_of(header.destination), mac_of(header.source), kEtherTypeIpv4);
 
-  std::uint8_t* ip = buffer.data() + kEthernetHeaderSize;
-  ip[0] = static_cast<std::uint8_t>(0x40 | header_size / 4);
-  ip[1] = static_cast<std::uint8_t>(header.dscp << 2);
-  store_be<std::uint16_t>(ip + 2, header_size + payload_size);
+  std::uint8_t* ip = frame + kEthernetHeaderSize;
+  const auto first = static_cast<std::uint32_t>((0x40 | header_size / 4) << 24 | (header.dscp << 2 & 0xffU) << 16 |
+                                                (header_size + payload_size));
+  const auto third = static_cast<std::uint16_t>(header.time_to_live << 8 | header.protocol);
+  // To read the words back would wait for their stores.
+  const std::uint64_t sum = std::uint64_t{first} + kDontFragment + third + header.source.bits + header.destination.bits;
+  store_be(ip, first);
   store_be<std::uint32_t>(ip + 4, kDontFragment);
-  ip[8] = header.time_to_live;
-  ip[9] = header.protocol;
-  store_be<std::uint16_t>(ip + 10, 0);
+  store_be(ip + 8, third);
+  store_be(ip + 10, header.options.empty() ? checksum_of_sum(sum) : internet_checksum(header.options, sum));
   store_be(ip + 12, header.source.bits);
   store_be(ip + 16, header.destination.bits);
-  copy_bytes(header.options, ip + kIpHeaderSize);
-  store_be(ip + 10, internet_checksum({ip, header_size}));
-  return {ip + header_size, payload_size};
+  return copy_bytes(header.options, ip + kIpHeaderSize);
+}
+
+std::uint64_t pseudo_header_sum(const Datagram& datagram, std::size_t segment_size) {
+  return std::uint64_t{datagram.source.address.bits} + datagram.destination.address.bits + kProtocolUdp + segment_size;
 }
 
 std::uint16_t udp_checksum(const Datagram& datagram, Bytes segment) {
-  return internet_checksum(segment, std::uint64_t{datagram.source.address.bits} + datagram.destination.address.bits +
-                                        kProtocolUdp + segment.size());
+  return internet_checksum(segment, pseudo_header_sum(datagram, segment.size()));
 }
 
 /// No checksum covers the Ethernet header. A guest's may hold anything, but one bit away from ours is damage.
@@ -143,26 +147,30 @@ bool is_plain_udp(Bytes bytes) {
          (load_be<std::uint16_t>(&segment[6]) == 0 || udp_checksum(*datagram, segment) == 0);
 }
 
-Bytes build_udp_frame(MutableBytes buffer, const Datagram& datagram) {
+void write_udp_headers(std::span<std::uint8_t, kUdpFrameOverhead> headers, const Datagram& datagram) {
   const bool is_link_local = datagram.destination.address.bits >> 8 == Ipv4::of(224, 0, 0, 0).bits >> 8;  // RFC 5771, 4
   const IpHeader header{datagram.source.address, datagram.destination.address, datagram.dscp, kProtocolUdp,
                         static_cast<std::uint8_t>(is_link_local ? 1 : 32)};
-  const MutableBytes segment = begin_ip_frame(buffer, header, kUdpHeaderSize + datagram.payload.size());
-  store_be(&segment[0], datagram.source.port);
-  store_be(&segment[2], datagram.destination.port);
-  store_be<std::uint16_t>(&segment[4], segment.size());
-  store_be<std::uint16_t>(&segment[6], 0);
-  copy_bytes(datagram.payload, segment.data() + kUdpHeaderSize);
-  const std::uint16_t checksum = udp_checksum(datagram, segment);
-  store_be<std::uint16_t>(&segment[6], checksum == 0 ? 0xffff : checksum);  // zero would mean "none" (RFC 768)
-  return {buffer.data(), segment.data() + segment.size()};
+  const auto size = static_cast<std::uint16_t>(kUdpHeaderSize + datagram.payload.size());
+  std::uint8_t* udp = begin_ip_frame(headers.data(), header, kUdpHeaderSize + datagram.payload.size());
+  store_be(udp, datagram.source.port);
+  store_be(udp + 2, datagram.destination.port);
+  store_be(udp + 4, size);
+  const std::uint16_t checksum = internet_checksum(
+      datagram.payload, pseudo_header_sum(datagram, size) + datagram.source.port + datagram.destination.port + size);
+  store_be<std::uint16_t>(udp + 6, checksum == 0 ? 0xffff : checksum);  // zero would mean "none" (RFC 768)
+}
+
+Bytes build_udp_frame(MutableBytes buffer, const Datagram& datagram) {
+  CORVANE_ASSERT(kUdpFrameOverhead + datagram.payload.size() <= buffer.size());
+  write_udp_headers(buffer.first<kUdpFrameOverhead>(), datagram);
+  return {buffer.data(), copy_bytes(datagram.payload, buffer.data() + kUdpFrameOverhead)};
 }
 
 Bytes build_igmp_frame(MutableBytes buffer, Ipv4 source, Ipv4 destination, Bytes message) {
   const IpHeader header{source, destination, dscp_of(Traffic::control), kProtocolIgmp, 1, kRouterAlert};
-  const MutableBytes space = begin_ip_frame(buffer, header, message.size());
-  copy_bytes(message, space.data());
-  return {buffer.data(), space.data() + space.size()};
+  CORVANE_ASSERT(kEthernetHeaderSize + kIpHeaderSize + sizeof kRouterAlert + message.size() <= buffer.size());
+  return {buffer.data(), copy_bytes(message, begin_ip_frame(buffer.data(), header, message.size()))};
 }
 
 }  // namespace corvane::wire

@@ -33,7 +33,10 @@ std::optional<Frame> parse_frame(Bytes frame);
 /// Whether it passes all of parse_frame()'s checks, and is a datagram with no options or padding, as nearly all are.
 bool is_plain_udp(Bytes frame);
 
-/// The builders return the part of `buffer` that they filled. The Ethernet addresses follow from the IP addresses.
+/// All of the datagram's frame that comes before its payload. The Ethernet addresses follow from the IP addresses.
+void write_udp_headers(std::span<std::uint8_t, kUdpFrameOverhead> headers, const Datagram& datagram);
+
+/// The builders return the part of `buffer` that they filled.
 Bytes build_udp_frame(MutableBytes buffer, const Datagram& datagram);
 
 /// With a time to live of 1 and the router alert option (RFC 3376 §4).

@@ -30,6 +30,15 @@ struct RtpPacket {
   Bytes extension;  ///< with its own four bytes of header, or empty
 };
 
+/// `packet` holds at least kRtpHeaderSize bytes.
+inline RtpHeader rtp_header_of(Bytes packet) {
+  return {.marker = (packet[1] & 0x80) != 0,
+          .payload_type = static_cast<std::uint8_t>(packet[1] & 0x7f),
+          .sequence = load_be<std::uint16_t>(&packet[2]),
+          .timestamp = load_be<std::uint32_t>(&packet[4]),
+          .ssrc = load_be<std::uint32_t>(&packet[8])};
+}
+
 /// Steps over contributing sources, a header extension and padding, as ST 2110-10 requires of a receiver.
 inline std::optional<RtpPacket> parse_rtp(Bytes packet) {
   constexpr std::uint8_t kPadded = 0x20, kExtended = 0x10, kSourceCount = 0x0f;
@@ -48,12 +57,7 @@ inline std::optional<RtpPacket> parse_rtp(Bytes packet) {
   }
   if (packet.size() < begin + padding) return std::nullopt;
 
-  return RtpPacket{{.marker = (packet[1] & 0x80) != 0,
-                    .payload_type = static_cast<std::uint8_t>(packet[1] & 0x7f),
-                    .sequence = load_be<std::uint16_t>(&packet[2]),
-                    .timestamp = load_be<std::uint32_t>(&packet[4]),
-                    .ssrc = load_be<std::uint32_t>(&packet[8])},
-                   packet.subspan(begin, packet.size() - begin - padding),
+  return RtpPacket{rtp_header_of(packet), packet.subspan(begin, packet.size() - begin - padding),
                    packet.subspan(extension, begin - extension)};
 }
 

@@ -75,6 +75,48 @@ TEST_F(Tags, NoBitOfAPacketCanBeChanged) {
   EXPECT_EQ(bench.played(), range(0, 50));
 }
 
+TEST_F(Tags, NoBitOfASecondCopyCanBeChanged) {
+  send(Leg::red, 0, 100), send(Leg::blue, 0, 50), send(Leg::blue, 51, 100);
+  const std::size_t headers = packet(50).size() - Packetiser(bench.route.stream).open(packet(50))->content.size();
+  for (std::size_t bit = 0; bit < 8 * packet(50).size(); bit += bit < 8 * headers ? 1 : 7) {
+    Packet bytes = packet(50);
+    bytes[bit / 8] ^= static_cast<std::uint8_t>(1 << bit % 8);
+    bench.deliver(bench.sent(50) + 2 * kTransit, Leg::blue, bench.route.stream, bytes);
+  }
+  bench.finish(100);
+  const RouteStats& stats = bench.stats.back();
+  EXPECT_EQ(stats.legs.blue.lost, 1);
+  EXPECT_EQ(stats.legs.blue.received, 99);
+}
+
+// Its tag would fail, were it looked at.
+TEST_F(Tags, ASecondCopyWithTheSameBytesIsCountedWithoutASecondLookAtItsTag) {
+  for (int n = 0; n < 5; ++n) bench.deliver(bench.sent(n) + kTransit, Leg::red, bench.route.stream, packet(n));
+  bench.deliver(bench.sent(0) + kTransit, Leg::blue, bench.route.stream, packet(0));
+  bench.run_until(bench.sent(4) + 2 * kTransit);
+  bench.receiver.set_tag_keys(generations({2}));
+  for (int n = 1; n < 6; ++n) bench.deliver(bench.sent(5), Leg::blue, bench.route.stream, packet(n));
+  bench.finish(6);
+  const RouteStats& stats = bench.stats.back();
+  EXPECT_EQ(stats.legs.blue.received + stats.legs.blue.late, 5);
+  EXPECT_EQ(bench.played(), range(0, 5));
+  EXPECT_EQ(bench.differing_copies, 1);
+}
+
+TEST_F(Tags, ACopyThatIsKnownOnlyByItsDigestIsNeverPlayed) {
+  send(Leg::red, 0, 5);
+  bench.deliver(bench.sent(5) + 2 * kLatency, Leg::red, bench.route.stream, packet(5));
+  bench.run_until(bench.sent(5) + 3 * kLatency);
+  bench.receiver.set_tag_keys(generations({2}));
+  const LocalTime in_time{(bench.sent(5) + kTransit).ns};
+  const Packet bytes = packet(5);
+  const Flow& flow = bench.route.stream.flows.blue;
+  EXPECT_EQ(bench.receiver.player().on_datagram(Leg::blue, {{flow.source}, flow.group, 0, bytes}, in_time),
+            Verdict::unwanted);
+  bench.finish(6);
+  EXPECT_EQ(bench.played(), range(0, 5));
+}
+
 TEST_F(Tags, AForgerIsNotPlayedOnceTheSenderHasGoneAndTheGapSaysWhy) {
   send(Leg::blue, 0, 100);
   for (int n = 100; n < 5000; ++n) forge(n, packet(n, {}));
@@ -118,7 +160,7 @@ TEST_F(Tags, AForgerIsNotPlayedWhileTheSenderHasYetToStart) {
 }
 
 bool passes(const Sender& sender, const TagKeys& keys, const Packet& bytes) {
-  return TagCheck(sender.packetiser()).passes(keys, bytes, sender.packetiser().open(bytes).value().content, {});
+  return sender.packetiser().open(bytes).has_value() && find_good_tag(keys, bytes).has_value();
 }
 
 class LargestPackets : public testing::TestWithParam<Format> {};
@@ -162,9 +204,9 @@ TEST(TagLayout, TagsFitBesideAllElseAndLeaveTheSourceTagsWhereTheFirstReleaseLoo
     const Packet bytes = made_by(sender, 1000, {.total = 20ms, .age = 5ms});
     EXPECT_EQ(bytes[0] % 2, 0) << "an odd count of contributing sources meant fingerprints";
     EXPECT_EQ(source_tag_in(bytes, Leg::blue), 12);
-    const Bytes content = sender.packetiser().open(bytes).value().content;
-    EXPECT_TRUE(TagCheck(sender.packetiser()).passes(generations({3}), bytes, content, {}));
-    EXPECT_FALSE(TagCheck(sender.packetiser()).passes(generations({4}), bytes, content, {}));
+    EXPECT_TRUE(sender.packetiser().open(bytes));
+    EXPECT_TRUE(find_good_tag(generations({3}), bytes).has_value());
+    EXPECT_FALSE(find_good_tag(generations({4}), bytes).has_value());
   }
 }
 

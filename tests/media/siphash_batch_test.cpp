@@ -41,14 +41,12 @@ struct Packets {
       std::ranges::copy(noise(blank.content.size(), random), blank.content.begin());
       untagged.push_back(
           {MutableBytes(buffer).first(blank.packet.size()), sender.packetiser().cadence().stamp(number)});
-      contents.emplace_back(blank.content);
     }
   }
 
   std::vector<Sender> senders;
   std::vector<std::vector<std::uint8_t>> buffers;
   std::vector<Untagged> untagged;
-  std::vector<Bytes> contents;
 };
 
 /// As docs/design/media.md gives it.
@@ -113,8 +111,7 @@ TEST(PacketsThatAreForeseen, PassOnlyIfTheirOwnTagsAreGood) {
     packets.untagged[forged].bytes.back() ^= 1;
     ahead.foresee(payloads);
     for (std::size_t each = forged % 3; each < packets.untagged.size(); ++each) {
-      TagCheck check(packets.senders[each].packetiser());
-      EXPECT_EQ(check.passes(keys, packets.untagged[each].bytes, packets.contents[each], {}, &ahead), each != forged);
+      EXPECT_EQ(find_good_tag(keys, packets.untagged[each].bytes, &ahead).has_value(), each != forged);
     }
     packets.untagged[forged].bytes.back() ^= 1;
   }
