@@ -6,7 +6,7 @@
 
 **Cause.** The note named a key, and no show.
 
-**Fix.** It has a line for each show.
+**Fix.** It has a line for each show. Rereading the fix found that a standby, which gives its key server a show of its own making, left the uid out. No test has a standby with such a note.
 
 **Test.** `SwitchKeys.AnotherShowWithTheSameKeysWaitsForItsOwnNodes` and `DeployedKeys.ARetirementIsKeptWhereverItCanBeWritten`.
 

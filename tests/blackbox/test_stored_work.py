@@ -61,11 +61,12 @@ def test_a_plant_and_its_backup_still_know_which_delays_were_named(tmp_path, los
         assert [it["delay_samples"] for it in api.get("/routes")["routes"]] == [0, 0, 96]
 
 
-def test_the_same_file_leaves_the_crews_delay_after_an_upgrade(tmp_path):
+@pytest.mark.parametrize("sample", ["plant", "applied"])
+def test_the_same_file_leaves_the_crews_delay_after_an_upgrade(tmp_path, sample):
     def delays():
         return [it["delay_samples"] for it in api.get("/routes")["routes"]]
 
-    with plant_from(tmp_path, "unmarked-delay/plant.tar.xz", "nothing", "unmarked-delay/show.toml") as (plant, api, _):
+    with plant_from(tmp_path, f"unmarked-delay/{sample}.tar.xz", "nothing", "unmarked-delay/show.toml") as (plant, api, _):
         assert delays() == [240]
         named = SAMPLES / "unmarked-delay/show.toml"
         for _ in range(2):
@@ -88,3 +89,11 @@ def test_a_plant_with_added_voters_plays_and_locks_only_with_its_first_voter(tmp
         eventually(lambda: api.get("/health")["grandmaster"] in ("gm-2", "gm-3"))
         sleep(5)
         assert api.get("/telemetry")["clocks"]["amp"]["state"] == "holdover"
+
+
+@pytest.mark.parametrize("lost", ["nothing", "store"])
+def test_racks_that_withhold_their_votes_cast_them_once_the_old_voter_has_the_reset(tmp_path, monkeypatch, lost):
+    monkeypatch.setenv("CORVANE_VOTERS", "few")
+    with plant_from(tmp_path, "handover/plant.tar.xz", lost, "handover/show.toml") as (plant, api, _):
+        assert api.routes() == {("amp", 1, "main")}
+        eventually(plant.is_playing)
