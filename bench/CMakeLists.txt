@@ -11,6 +11,9 @@ target_link_libraries(switch_rate PRIVATE corvane_rig)
 add_executable(switch_load switch_load.cpp)
 target_link_libraries(switch_load PRIVATE corvane_native)
 
+add_executable(switch_work switch_work.cpp)
+target_link_libraries(switch_work PRIVATE corvane_installed)
+
 add_executable(node_memory node_memory.cpp)
 target_link_libraries(node_memory PRIVATE corvane_rig)
 

@@ -4,103 +4,19 @@
 
 #include <deque>
 #include <fstream>
-#include <set>
 #include <thread>
 
 #include "base/key_value.hpp"
-#include "fabric/subscriber.hpp"
-#include "media/packetiser.hpp"
 #include "native/host_clock.hpp"
 #include "os/scheduling.hpp"
-#include "ports/plug.hpp"
 #include "show/load.hpp"
-#include "wire/frame.hpp"
+#include "switch_hosts.hpp"
 
 namespace corvane {
 namespace {
 
 constexpr std::size_t kThreads = 4;
 constexpr Duration kWarmUp = 2s;
-
-/// Each node reads at every second one of its turns.
-constexpr Duration kTurn = 1ms;
-
-struct Feed {
-  Blob frame;
-  double each_turn;
-  std::size_t listeners;
-  double owed = 0;
-};
-
-struct Tally {
-  std::uint64_t sent = 0;
-  std::uint64_t owed = 0;
-  std::uint64_t delivered = 0;
-};
-
-class Host final : fabric::IgmpPorts {
- public:
-  explicit Host(std::filesystem::path jack) : plug_(std::move(jack)) {}
-
-  fabric::Subscriber subscriber{0, *this};
-  std::vector<Feed> feeds;
-
-  void send(TrueTime now, Tally& tally) {
-    if (!plug_.link()) return subscriber.on_carrier(plug_.attend());
-    if (subscriber.due() <= LocalTime{now.ns}) subscriber.run(LocalTime{now.ns});
-    for (Feed& feed : feeds) {
-      for (feed.owed += feed.each_turn; feed.owed >= 1; --feed.owed) {
-        plug_.link()->out().media.write(now, feed.frame);
-        ++tally.sent;
-        tally.owed += feed.listeners;
-      }
-    }
-    if (!feeds.empty()) plug_.link()->media_bell().ring();
-  }
-
-  void read(TrueTime now, Tally& tally) {
-    if (!plug_.link()) return;
-    auto& in = plug_.link()->in();
-    wire::FrameBuffer buffer;
-    while (in.media.take(buffer, now)) ++tally.delivered;
-    while (in.control.take(buffer, now)) continue;
-    in.media.commit();
-    in.control.commit();
-  }
-
- private:
-  void send_igmp(PortId /*port*/, wire::Ipv4 destination, Bytes message) override {
-    wire::FrameBuffer buffer;
-    plug_.link()->out().control.write(native::machine_now(),
-                                      wire::build_igmp_frame(buffer, plug_.address(), destination, message));
-  }
-
-  ports::Plug plug_;
-};
-
-Feed feed_of(const show::Stream& stream, std::size_t listeners) {
-  const media::Packetiser packetiser(stream.media);
-  const media::Flow& flow = stream.media.flows.red;
-  const wire::Traffic traffic = packetiser.cadence().is_video() ? wire::Traffic::video : wire::Traffic::audio;
-  wire::FrameBuffer buffer;
-  const Bytes frame = wire::build_udp_frame(
-      buffer, {{flow.source, 5004}, flow.group, wire::dscp_of(traffic), Blob(packetiser.largest_packet(), 0x5a)});
-  return {{frame.begin(), frame.end()}, packetiser.cadence().packets_per_second() * seconds(kTurn), listeners};
-}
-
-std::deque<Host> hosts_of(const show::Show& show, const std::filesystem::path& sockets) {
-  std::deque<Host> hosts;
-  for (const show::Node& node : show.nodes) hosts.emplace_back(sockets / (node.name + ".red"));
-  std::vector<std::set<NodeId>> listeners(show.streams.size());
-  for (const show::Route& route : show.routes) {
-    const media::Flow& flow = show.streams[route.media.stream.id].media.flows.red;
-    hosts[route.receiver].subscriber.set({flow.group.address, flow.source}, true);
-    listeners[route.media.stream.id].insert(route.receiver);
-  }
-  for (const show::Stream& stream : show.streams)
-    hosts[stream.sender].feeds.push_back(feed_of(stream, listeners[stream.media.id].size()));
-  return hosts;
-}
 
 /// Counts what it sends and gets between `from` and `until`.
 Tally play(const std::vector<Host*>& hosts, TrueTime from, TrueTime until) {
@@ -134,9 +50,7 @@ int main(int count, char** words) {
   std::deque<Host> hosts = hosts_of(show, words[2]);
   std::array<std::vector<Host*>, kThreads> shares;
   for (NodeId node = 0; node < hosts.size(); ++node) {
-    const show::Role role = show.nodes[node].role;
-    if (role != show::Role::network_switch && role != show::Role::wall_socket)
-      shares.at(node % kThreads).push_back(&hosts[node]);
+    if (is_host(show.nodes[node])) shares.at(node % kThreads).push_back(&hosts[node]);
   }
   const Duration length = from_seconds(std::stod(words[3]));
   const TrueTime from = native::machine_now() + kWarmUp;

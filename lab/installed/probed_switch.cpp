@@ -234,11 +234,9 @@ const ProbeChannel* SwitchProbes::channel_of(NodeId node) const {
   return found == channels_.end() ? nullptr : &*found;
 }
 
-Result<> SwitchProbes::run(std::vector<switching::SwitchPlan> plans, switching::Options options,
-                           const std::function<bool()>& stop) const {
-  prctl(PR_SET_NAME, "corvane");
-  const Result<physics::Sources> sources = physics::Sources::load(run_.hardware, plans.front().keys.plant_id);
-  if (!sources) return tl::unexpected(sources.error());
+Result<switching::MakeHardware> SwitchProbes::model(std::span<switching::SwitchPlan> plans, TurnTimer* timer) const {
+  Result<physics::Sources> loaded = physics::Sources::load(run_.hardware, plans.front().keys.plant_id);
+  if (!loaded) return tl::unexpected(loaded.error());
   for (switching::SwitchPlan& plan : plans) {
     if (channel_of(plan.node) == nullptr) return fail("{} has no --probe", plan.name);
     // A rehearsal opens none of the machine's interfaces.
@@ -246,14 +244,23 @@ Result<> SwitchProbes::run(std::vector<switching::SwitchPlan> plans, switching::
       if (plan.config.ports[port] == fabric::PortKind::guest) plan.ports[port].link = {};
     }
   }
-  std::optional<TurnTimer> timer = channels_.front().turn_timer(0);
-  ProbeChannel::Header& header = channels_.front().header();
-  Heartbeat heartbeat(header);
-  options.make_hardware = [&](switching::Enclosure& enclosure, TrueTime now) {
-    const Context context{run_,      *sources,  *channel_of(enclosure.plan().node),
-                          enclosure, heartbeat, timer ? &*timer : nullptr};
+  const auto sources = std::make_shared<const physics::Sources>(std::move(*loaded));
+  const auto heartbeat = std::make_shared<Heartbeat>(channels_.front().header());
+  return [this, sources, heartbeat, timer](switching::Enclosure& enclosure, TrueTime now) {
+    const Context context{run_, *sources, *channel_of(enclosure.plan().node), enclosure, *heartbeat, timer};
     return std::make_unique<ModelledHardware>(context, now);
   };
+}
+
+Result<> SwitchProbes::run(std::vector<switching::SwitchPlan> plans, switching::Options options,
+                           const std::function<bool()>& stop) const {
+  prctl(PR_SET_NAME, "corvane");
+  std::optional<TurnTimer> timer = channels_.front().turn_timer(0);
+  const Result<switching::MakeHardware> make_hardware = model(plans, timer ? &*timer : nullptr);
+  if (!make_hardware) return tl::unexpected(make_hardware.error());
+  options.make_hardware = *make_hardware;
+  ProbeChannel::Header& header = channels_.front().header();
+  Heartbeat heartbeat(header);
   return switching::run_switches(std::move(plans), options, [&, has_place = false]() mutable {
     // It has booted below the nodes that are playing.
     if (!std::exchange(has_place, true) && header.priority != os::Priority::ordinary) {

@@ -16,6 +16,9 @@ class SwitchProbes {
   /// The switches are cabled as the plant is, which has every box that the night will bring.
   const show::Show& hardware() const { return run_.hardware; }
 
+  /// What makes the modelled hardware of `plans`. It, this and `timer`, which may be null, outlive the switches.
+  Result<switching::MakeHardware> model(std::span<switching::SwitchPlan> plans, TurnTimer* timer) const;
+
   /// As switching::run_switches(), until `stop` or the launcher says that the run is over.
   Result<> run(std::vector<switching::SwitchPlan> plans, switching::Options options,
                const std::function<bool()>& stop) const;
