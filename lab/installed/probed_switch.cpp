@@ -26,15 +26,10 @@ class Heartbeat {
 
   void beat(TrueTime now) { header_.switch_worked.store(now, std::memory_order_relaxed); }
 
-  void note_frame() {
-    if (++frames_ % kFramesForEachBeat == 0) beat(native::machine_now());
-  }
+  void beat() { beat(native::machine_now()); }
 
  private:
-  static constexpr std::uint32_t kFramesForEachBeat = 64;
-
   ProbeChannel::Header& header_;
-  std::uint32_t frames_ = 0;
 };
 
 /// What all the modelled parts of one switch share.
@@ -84,14 +79,15 @@ class HostCable final : SwitchSurroundings, evidence::Sink {
         witness_(*this, {}),
         backplane_{context.run.hardware,       context.sources,     *this, witness_,
                    context.enclosure.frames(), physics::Stamps::phy},
-        cable_(backplane_, host_, context.is_tapped(port)) {}
+        cable_(backplane_, host_, context.is_tapped(port)) {
+    cable_.lead_to(inbox);
+  }
 
   NodeId host() const { return host_.node; }
   physics::Cable& cable() { return cable_; }
 
  private:
   void carry(PortId /*port*/, physics::Departure&& departure) override {
-    context_.heartbeat.note_frame();
     inbox_.receive(std::move(departure.frame), departure.arrives);
   }
   void tap(PortId /*port*/, TrueTime arrives, Bytes frame) override { tap_at(port_, arrives, frame); }
@@ -144,7 +140,19 @@ class ModelledHardware final : public switching::Hardware, SwitchSurroundings, e
   }
 
   void seat(std::unique_ptr<platform::Node> node) override { chassis_.seat(std::move(node)); }
-  void deliver(fabric::PortRange from, TrueTime now) override { chassis_.deliver(from, now); }
+  void deliver(fabric::PortRange from, TrueTime now) override {
+    chassis_.deliver(from, now);
+    if (from.first == 0) context_.heartbeat.beat();
+  }
+  void note_reading() override { context_.heartbeat.beat(); }
+  void note_streams_sent(std::span<const ports::TimedFrame> frames) override {
+    for (; next_timed_ < frames.size(); next_timed_ += kFramesForEachTimed) {
+      const TrueTime now = native::machine_now();
+      context_.heartbeat.beat(now);
+      if (context_.timer != nullptr) context_.timer->note_packet(now - frames[next_timed_].at);
+    }
+    next_timed_ -= frames.size();
+  }
   void run() override { chassis_.run(); }
   TrueTime next_run() const override { return std::min(chassis_.next_run(), chassis_.now() + kOrdersInterval); }
   void finish(TrueTime now) override {
@@ -180,10 +188,6 @@ class ModelledHardware final : public switching::Hardware, SwitchSurroundings, e
   }
 
   void carry(PortId port, physics::Departure&& departure) override {
-    context_.heartbeat.note_frame();
-    if (context_.timer != nullptr && ++carried_ % kFramesForEachTimed == 0 && departure.frame.is_media() &&
-        context_.enclosure.outer_port(port) != nullptr)
-      context_.timer->note_packet(native::machine_now() - departure.arrives);
     context_.enclosure.carry(port, std::move(departure.frame), departure.arrives, departure.tag);
   }
   void tap(PortId port, TrueTime arrives, Bytes frame) override { tap_at(port, arrives, frame); }
@@ -206,7 +210,7 @@ class ModelledHardware final : public switching::Hardware, SwitchSurroundings, e
   physics::Chassis chassis_;
   std::map<PortId, HostCable> host_cables_;
   std::uint64_t went_round_ = 0;
-  std::uint32_t carried_ = 0;
+  std::size_t next_timed_ = 0;  ///< counted from the next frame that is sent
   TrueTime count_due_;
 };
 

@@ -36,13 +36,17 @@ Duration propagation(const show::Link& link, show::Direction direction) {
 Cable::Cable(const Backplane& backplane, show::LinkEnd end, bool tapped)
     : backplane_(backplane), port_(end.port), tapped_(tapped) {
   const show::Link& link = backplane.show.links[backplane.show.nodes[end.node].ports[end.port]];
-  propagation_ = propagation(link, link.upper.node == end.node ? show::Direction::down : show::Direction::up);
+  is_clear_ = !tapped;
+  length_ = propagation(link, link.upper.node == end.node ? show::Direction::down : show::Direction::up);
   bits_per_second_ = link.bits_per_second;
 }
 
 void Cable::begin_fault(const BeginLinkFault& order, Random random, TrueTime now) {
   const auto* flood = std::get_if<show::Flood>(&order.impairment);
-  if (flood == nullptr) return faults_.begin(order, random);
+  if (flood == nullptr) {
+    is_clear_ = false;
+    return faults_.begin(order, random);
+  }
   const double burst_bits = 8.0 * wire::line_size(fabric::kJunkSize) * flood->burst_frames;
   const double interval_s = burst_bits / (flood->load * static_cast<double>(bits_per_second_));
   const auto together = static_cast<std::uint32_t>(std::ceil(seconds(kClosestBursts) / interval_s));
@@ -53,6 +57,7 @@ void Cable::begin_fault(const BeginLinkFault& order, Random random, TrueTime now
 
 void Cable::end_fault(evidence::FaultId id) {
   faults_.end(id);
+  is_clear_ = faults_.empty() && !tapped_;
   std::erase_if(floods_, [id](const Flood& flood) { return flood.id == id; });
   find_next_junk();
 }
@@ -79,18 +84,18 @@ void Cable::send_through_faults(fabric::Frame frame, TrueTime leaves, std::uint3
   } else if (fate.delay > 0ns) {
     record(frame, evidence::Harm::delayed, fate.delay);
   }
-  const TrueTime arrives = leaves + propagation_ + fate.delay;
-  carry_later({frame, arrives, tag, propagation_ + fate.delay});
+  const TrueTime arrives = leaves + length_ + fate.delay;
+  carry_later({frame, arrives, tag, length_ + fate.delay});
   for (const Duration after : fate.echoes) {
-    if (held_.size() < kMostHeld) carry_later({frame, arrives + after, 0, propagation_ + fate.delay + after});
+    if (held_.size() < kMostHeld) carry_later({frame, arrives + after, 0, length_ + fate.delay + after});
   }
 }
 
 void Cable::carry_later(Departure departure) {
   const Duration head_start = backplane_.stamps == Stamps::kernel ? 0ns : kHeadStart;
-  if (departure.on_cable - propagation_ <= head_start) return carry(std::move(departure));
+  if (departure.on_cable - length_ <= head_start) return carry(std::move(departure));
   departure.frame = backplane_.frames.keep(std::move(departure.frame));
-  const TrueTime sets_off = departure.arrives - propagation_ - head_start;
+  const TrueTime sets_off = departure.arrives - length_ - head_start;
   held_.emplace(sets_off, std::move(departure));
   next_release_ = held_.begin()->first;
 }

@@ -36,7 +36,7 @@ class Cable final : public fabric::Line {
 
   void send(fabric::Frame&& frame, TrueTime leaves, std::uint32_t tag) override {
     if (!faults_.empty()) return send_through_faults(std::move(frame), leaves, tag);
-    carry({std::move(frame), leaves + propagation_, tag, propagation_});
+    carry({std::move(frame), leaves + length_, tag, length_});
   }
   bool stamps_departures() const override { return backplane_.stamps == Stamps::kernel; }
 
@@ -66,7 +66,6 @@ class Cable final : public fabric::Line {
   }
 
   const Backplane& backplane_;
-  Duration propagation_;
   PortId port_;
   bool tapped_;
   LinkFaults faults_;

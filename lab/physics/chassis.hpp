@@ -37,7 +37,10 @@ class Chassis final : private recording::WordClock {
   fabric::PortBank& ports() { return ports_.bank(); }
   void witness_arrivals() { ports_.witness_arrivals(); }
   recording::Converters& converters() { return converters_; }
-  void seat(std::unique_ptr<platform::Node> node) { node_ = std::move(node); }
+  void seat(std::unique_ptr<platform::Node> node) {
+    node_ = std::move(node);
+    ports().forward_streams_by(dynamic_cast<fabric::StreamTable*>(node_.get()));
+  }
 
   /// The hardware obeys at once, and the node hears of it in its next turn.
   void obey(const Order& order, TrueTime now);

@@ -307,7 +307,7 @@ VirtualPlant::NodeSlot::NodeSlot(VirtualPlant& owner, NodeId id)
 
 void VirtualPlant::NodeSlot::carry(PortId port, physics::Departure&& departure) {
   const Lead& lead = leads[port];
-  if (!lead.inbox || (!lead.mail && lead.inbox->waiting() >= kFrozenRingFrames)) return;
+  if (!lead.inbox || (!lead.mail && lead.inbox->waiting().size() >= kFrozenRingFrames)) return;
   lead.inbox->receive(std::move(departure.frame), departure.arrives);
   if (lead.mail && !lead.mail->load(std::memory_order_relaxed)) lead.mail->store(true, std::memory_order_relaxed);
 }

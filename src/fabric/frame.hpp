@@ -44,9 +44,10 @@ struct FrameLabel {
   FrameRef ref;  ///< if there is one, only the outline is here
   std::uint16_t size;
   wire::Traffic traffic;
-  bool is_bulk;
-  bool plain_udp;
+  bool is_stream;
   bool crosses_threads;
+  bool is_bulk : 1;
+  bool plain_udp : 1;
   std::uint16_t into_slab;  ///< in bytes
 
   Slab& slab() { return *reinterpret_cast<Slab*>(reinterpret_cast<std::uint8_t*>(this) - into_slab); }
@@ -112,6 +113,9 @@ class Frame {
 
   /// The bytes never change, so they are checked once, when they are copied in, and not by each node that they reach.
   bool is_plain_udp() const { return label_->plain_udp; }
+
+  /// Plain UDP that is marked as media, for a group that only its members get.
+  bool is_stream() const { return label_->is_stream; }
 
   /// Where its bytes can be had by another process, if anywhere.
   FrameRef ref() const { return label_->ref; }

@@ -5,9 +5,20 @@
 
 #include "base/assert.hpp"
 #include "base/prefetch.hpp"
+#include "fabric/snooping.hpp"
 #include "wire/classify.hpp"
+#include "wire/stream_group.hpp"
 
 namespace corvane::fabric {
+namespace {
+
+bool is_stream(const FrameLabel& label, Bytes frame) {
+  if (!label.plain_udp || !wire::is_media(label.traffic)) return false;
+  const wire::Endpoint to = wire::datagram_in(frame).destination;
+  return wire::is_stream(to) && is_only_for_members(to.address);
+}
+
+}  // namespace
 
 FramePool::FramePool(std::size_t reserve, bool crosses_threads)
     : crosses_threads_(crosses_threads),
@@ -17,9 +28,7 @@ FramePool::FramePool(std::size_t reserve, bool crosses_threads)
   change_slab(passing_);
 }
 
-// The whole frame must fit even if less is stored, since its outline() is as long as it is.
-[[gnu::always_inline]] inline FrameLabel& FramePool::place(Filling& filling, std::size_t size, std::size_t stored) {
-  constexpr std::size_t kLine = alignof(Slab);
+[[gnu::always_inline]] inline void FramePool::make_room(Filling& filling, std::size_t size) {
   CORVANE_ASSERT(size <= wire::kMaxFrameSize);
   const bool all_let_go = filling.slab->holders.load(std::memory_order_acquire) + filling.made == Filling::kCharge;
   if (all_let_go) {
@@ -27,21 +36,36 @@ FramePool::FramePool(std::size_t reserve, bool crosses_threads)
     filling.used = filling.made = 0;
   }
   if (filling.used + sizeof(FrameLabel) + size > Slab::kRoom) change_slab(filling);
+}
+
+[[gnu::always_inline]] inline FrameLabel& FramePool::place(Filling& filling, std::size_t size, std::size_t stored) {
+  constexpr std::size_t kLine = alignof(Slab);
   const auto into_slab = static_cast<std::uint16_t>(offsetof(Slab, room) + filling.used);
   void* at = &filling.slab->room[filling.used];
-  prefetch_to_append(filling.slab->room, filling.used, sizeof(FrameLabel) + stored);
   filling.used += static_cast<std::uint32_t>((sizeof(FrameLabel) + stored + kLine - 1) / kLine * kLine);
   ++filling.made;
   return *new (at)
       FrameLabel{.size = static_cast<std::uint16_t>(size), .crosses_threads = crosses_threads_, .into_slab = into_slab};
 }
 
+std::span<std::uint8_t, wire::kMaxFrameSize> FramePool::next_place() {
+  make_room(passing_, wire::kMaxFrameSize);
+  return std::span(passing_.slab->room).subspan(passing_.used + sizeof(FrameLabel)).first<wire::kMaxFrameSize>();
+}
+
 Frame FramePool::copy(Filling& filling, Bytes bytes) {
+  const bool is_in_place = bytes.data() == filling.slab->room.data() + filling.used + sizeof(FrameLabel) &&
+                           filling.used + sizeof(FrameLabel) + bytes.size() <= Slab::kRoom;
+  if (!is_in_place) {
+    make_room(filling, bytes.size());
+    prefetch_to_append(filling.slab->room, filling.used, sizeof(FrameLabel) + bytes.size());
+  }
   FrameLabel& label = place(filling, bytes.size(), bytes.size());
   label.traffic = wire::classify(bytes, marks_);
   label.is_bulk = label.traffic == wire::Traffic::control && wire::is_bulk(bytes, marks_);
   label.plain_udp = wire::is_plain_udp(bytes);
-  std::memcpy(label.bytes(), bytes.data(), bytes.size());
+  label.is_stream = is_stream(label, bytes);
+  if (!is_in_place) std::memcpy(label.bytes(), bytes.data(), bytes.size());
   return Frame(&label);
 }
 
@@ -49,11 +73,15 @@ Frame FramePool::copy_outline(Bytes outline, FrameRef ref, const FrameRefResolve
   constexpr std::size_t kIpLengthAt = wire::kEthernetHeaderSize + 2;
   CORVANE_ASSERT(outline.size() == kOutlineBytes && !crosses_threads_);
   const std::size_t size = wire::kEthernetHeaderSize + load_be<std::uint16_t>(&outline[kIpLengthAt]);
+  // The whole frame must fit though less is stored, since its outline() is as long as it is.
+  make_room(passing_, std::max(size, kOutlineBytes));
+  prefetch_to_append(passing_.slab->room, passing_.used, sizeof(FrameLabel) + kOutlineBytes);
   FrameLabel& label = place(passing_, std::max(size, kOutlineBytes), kOutlineBytes);
   shelf_->office = &office;
   label.ref = ref;
   label.traffic = wire::classify(outline, marks_);
   label.plain_udp = true;
+  label.is_stream = is_stream(label, outline);
   std::memcpy(label.bytes(), outline.data(), kOutlineBytes);
   return Frame(&label);
 }

@@ -21,6 +21,9 @@ class FramePool {
   /// `bytes` is at most wire::kMaxFrameSize long.
   Frame copy(Bytes bytes) { return copy(passing_, bytes); }
 
+  /// Where the next frame will lie. copy() of a frame that has been put there, at the start, moves no byte.
+  std::span<std::uint8_t, wire::kMaxFrameSize> next_place();
+
   /// Of a frame that is_plain_udp(). The rest is fetched from `office` if it is ever wanted.
   Frame copy_outline(Bytes outline, FrameRef ref, const FrameRefResolver& office);
 
@@ -50,6 +53,7 @@ class FramePool {
   static constexpr std::size_t kRememberedKept = 61;
 
   Frame copy(Filling& filling, Bytes bytes);
+  void make_room(Filling& filling, std::size_t size);
   FrameLabel& place(Filling& filling, std::size_t size, std::size_t stored);
   void change_slab(Filling& filling);
   Slab& take_latest();

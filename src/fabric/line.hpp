@@ -4,7 +4,7 @@
 #include <cstdint>
 
 #include "evidence/records.hpp"
-#include "fabric/frame.hpp"
+#include "fabric/inbox.hpp"
 
 namespace corvane::fabric {
 
@@ -28,6 +28,13 @@ class Line {
   /// The queue has lost `frame`, or junk has delayed it.
   virtual void record(const Frame& /*frame*/, evidence::Harm /*harm*/, Duration /*delay*/) {}
 
+  /// Says where send() puts a frame. While the line does nothing else to it, its queue can then do that itself.
+  void lead_to(Inbox& far_end) { far_end_ = &far_end; }
+
+  /// Null unless all that send() would do now is to put the frame there, length() later.
+  Inbox* short_cut() const { return is_clear_ ? far_end_ : nullptr; }
+  Duration length() const { return length_; }
+
   // Only a modelled cable holds frames back, or has a flood of junk.
 
   TrueTime next_release() const { return next_release_; }
@@ -41,6 +48,9 @@ class Line {
  protected:
   TrueTime next_release_ = TrueTime::never();
   TrueTime next_junk_ = TrueTime::never();
+  Inbox* far_end_ = nullptr;
+  Duration length_{};
+  bool is_clear_ = true;  ///< it has no fault and no tap
 };
 
 }  // namespace corvane::fabric

@@ -34,6 +34,7 @@ class Multicast final : private Querier::Listener {
   void on_carrier(PortId port, bool up, LocalTime now);
 
   LocalTime run(LocalTime now) { return now < due_ ? due_ : run_timers(now); }
+  bool has_news() const { return due_ == kAtOnce; }
 
  private:
   struct Port {

@@ -16,6 +16,7 @@ PortBank::PortBank(std::span<const PortSpec> specs, const std::function<Line&(Po
                    Stamper& stamper)
     : next_in_(specs.size(), TrueTime::never()),
       next_out_(next_in_),
+      chosen_(specs.size()),
       frames_(frames),
       stamper_(stamper),
       tournament_(next_in_.size()),
@@ -62,7 +63,7 @@ std::optional<wire::Frame> PortBank::open(Bytes frame) const {
   return wire::parse_frame(frame);
 }
 
-void PortBank::deliver(platform::Node& node, PortRange ports, TrueTime now) {
+[[gnu::flatten]] void PortBank::deliver(platform::Node& node, PortRange ports, TrueTime now) {
   if (!carrier_news_.empty() || stamps_.next() <= now) deliver_news(node, now);
 
   tournament_.open(now);
@@ -70,6 +71,8 @@ void PortBank::deliver(platform::Node& node, PortRange ports, TrueTime now) {
     if (next_in_[port] <= now) tournament_.enter(port);
   }
   if (tournament_.entrants().empty()) return;
+  // The node's crystal is not true time, but is nearer to it than this.
+  if (table_ != nullptr) doubtful_before_ = own_at_ - table_->audio_lifetime() * 63 / 64;
   if (tournament_.entrants().size() == 1) {
     for (const PortId port = tournament_.entrants()[0]; next_in_[port] <= now;) deliver_frame(node, port);
     return;
@@ -88,7 +91,7 @@ void PortBank::deliver_in_place(platform::Node& node, PortId port, Bytes frame, 
   node.on_frame(port, frame, stamper_.stamp_media(port, frame, arrives));
 }
 
-void PortBank::deliver_news(platform::Node& node, TrueTime now) {
+[[gnu::noinline]] void PortBank::deliver_news(platform::Node& node, TrueTime now) {
   for (const CarrierNews& news : carrier_news_) node.on_carrier(news.port, news.up);
   carrier_news_.clear();
   while (stamps_.next() <= now) {
@@ -97,15 +100,40 @@ void PortBank::deliver_news(platform::Node& node, TrueTime now) {
   }
 }
 
+inline TrueTime PortBank::ready_to_pass_on(const Inbox::Arrival& arrival) const {
+  const TrueTime ready = arrival.at + kForwardingTime;
+  return ready < missed_ ? ready : std::max(ready, passed_on_from_);
+}
+
+[[gnu::always_inline]] inline void PortBank::forward_stream(PortId ingress, Inbox::Arrival&& arrival) {
+  const PortId* port = chosen_.data();
+  const PortId* const end = table_->choose_ports(ingress, arrival.frame.outline(), chosen_.data());
+  const TrueTime ready = ready_to_pass_on(arrival);
+  const Transmitter::Burst alone = Transmitter::burst_of_stream(arrival.frame);
+  Transmitter* const outputs = outputs_.data();
+  TrueTime* const next_out = next_out_.data();
+  for (FanOut fan_out(std::move(arrival.frame)); port != end; ++port) {
+    outputs[*port].offer_stream(fan_out.share(), ready, alone);
+    next_out[*port].ns = std::min(next_out[*port].ns, ready.ns);
+  }
+}
+
 [[gnu::always_inline]] inline void PortBank::deliver_frame(platform::Node& node, PortId port) {
   Inbox::Arrival arrival = inboxes_[port].take();
+  if (table_ != nullptr && arrival.frame.is_stream() &&
+      (arrival.first_bit >= doubtful_before_ || arrival.frame.traffic() != wire::Traffic::audio)) {
+    return forward_stream(port, std::move(arrival));
+  }
+  tell(node, port, std::move(arrival));
+}
+
+[[gnu::noinline]] void PortBank::tell(platform::Node& node, PortId port, Inbox::Arrival&& arrival) {
   const Bytes bytes = arrival.frame.outline();
   const LocalTime arrived = arrival.frame.is_media() ? stamper_.stamp_media(port, bytes, arrival.first_bit)
                                                      : stamper_.stamp_arrival(arrival.first_bit);
-  const TrueTime ready = arrival.at + kForwardingTime;
   const bool is_timing = arrival.frame.traffic() == wire::Traffic::timing;
-  Receiving receiving{FanOut(std::move(arrival.frame)), bytes,
-                      ready < missed_ || is_timing ? ready : std::max(ready, passed_on_from_), is_timing};
+  const TrueTime ready = is_timing ? arrival.at + kForwardingTime : ready_to_pass_on(arrival);
+  Receiving receiving{FanOut(std::move(arrival.frame)), bytes, ready, is_timing};
   receiving_ = &receiving;
   node.on_frame(port, bytes, arrived);
   receiving_ = nullptr;

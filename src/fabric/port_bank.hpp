@@ -7,6 +7,7 @@
 
 #include "fabric/inbox.hpp"
 #include "fabric/stamper.hpp"
+#include "fabric/stream_table.hpp"
 #include "fabric/tournament.hpp"
 #include "fabric/transmitter.hpp"
 #include "platform/ports.hpp"
@@ -35,6 +36,10 @@ class PortBank final : public platform::Ports {
   std::optional<wire::Frame> open(Bytes frame) const override;
   PortRange all() const { return {0, count()}; }
 
+  /// From now on the node's `table`, unless it is null, chooses the ports of its streams, and it is not told of them.
+  void forward_streams_by(StreamTable* table) { table_ = table; }
+
+  Line& line(PortId port) { return outputs_[port].line(); }
   Inbox& inbox(PortId port) { return inboxes_[port]; }
   void prefetch() const {
     for (const Inbox& inbox : inboxes_) inbox.prefetch();
@@ -99,12 +104,18 @@ class PortBank final : public platform::Ports {
   }
   void deliver_news(platform::Node& node, TrueTime now);
   void deliver_frame(platform::Node& node, PortId port);
+  void tell(platform::Node& node, PortId port, Inbox::Arrival&& arrival);
+  void forward_stream(PortId ingress, Inbox::Arrival&& arrival);
+  TrueTime ready_to_pass_on(const Inbox::Arrival& arrival) const;
 
   std::vector<TrueTime> next_in_;  ///< apart from the ports themselves, so that finding the busy ones is quick
   std::vector<TrueTime> next_out_;
   std::vector<Inbox> inboxes_;
   std::vector<Transmitter> outputs_;
   Receiving* receiving_ = nullptr;
+  StreamTable* table_ = nullptr;
+  std::vector<PortId> chosen_;  ///< by the table, for one frame
+  TrueTime doubtful_before_;    ///< audio that arrived before this may be dead, which is for the node to judge
   TrueTime passed_on_from_;
   TrueTime own_at_;
   TrueTime missed_;

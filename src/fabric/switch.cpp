@@ -4,9 +4,9 @@
 #include <utility>
 
 #include "base/assert.hpp"
+#include "fabric/snooping.hpp"
 #include "wire/classify.hpp"
 #include "wire/ptp_management.hpp"
-#include "wire/sap.hpp"
 
 namespace corvane::nodes {
 namespace {
@@ -19,15 +19,9 @@ constexpr std::size_t kWireOverhead = 24;
 /// Control traffic goes ahead of audio, and has long since been sent again by this age.
 constexpr Duration kControlLifetime = 500ms;
 
-/// 224.0.0.x is never joined by IGMP, so a snooping switch floods it (RFC 4541 §2.1.2).
-bool is_snooped(wire::Ipv4 destination) { return destination.is_multicast() && destination.bits >> 8 != 0xe0'0000; }
-
-/// It goes only to those who have chosen to play it.
 bool is_media(const wire::Frame& frame) {
-  const wire::Endpoint to = frame.datagram.destination;
-  return frame.content != wire::Content::igmp && is_snooped(to.address) && !Timekeeper::wants(frame.datagram) &&
-         to.address != wire::ptp::kGroup && to.address != wire::kSapGroup.address &&
-         to.address != wire::kGlobalSapGroup.address;
+  return frame.content != wire::Content::igmp && fabric::is_only_for_members(frame.datagram.destination.address) &&
+         !Timekeeper::wants(frame.datagram);
 }
 
 /// With a TLV, even a Delay_Req can carry a claim. A management request ends at a boundary clock.
@@ -70,7 +64,24 @@ Switch::Switch(const SwitchConfig& config, const platform::Platform& platform, p
   if (config.ptp == timing::SwitchKind::transparent) transparent_.emplace(config.ports.size(), passed_on);
 }
 
+[[gnu::flatten]] PortId* Switch::choose_ports(PortId ingress, Bytes bytes, PortId* ports) {
+  const std::size_t size = bytes.size() + kWireOverhead;
+  Gauge* const gauges = gauges_.data();
+  gauges[ingress].bytes_in += size;
+  const auto choose = [&](PortId port) {
+    gauges[port].bytes_out += size;
+    *ports++ = port;
+  };
+  const wire::Datagram datagram = wire::datagram_in(bytes);
+  if (guards_[ingress].is_forged(wire::open_plain_udp(bytes)) ||
+      !multicast_.forward(ingress, {datagram.destination.address, datagram.source.address}, choose)) {
+    reporter_.discarded(ingress, Discard::unwanted);
+  }
+  return ports;
+}
+
 void Switch::on_frame(PortId port, Bytes bytes, LocalTime arrived) {
+  has_news_ = true;
   gauges_[port].bytes_in += bytes.size() + kWireOverhead;
   const auto frame = ports_.open(bytes);
   if (!frame) return reporter_.discarded(port, Discard::malformed);
@@ -89,7 +100,7 @@ void Switch::on_frame(PortId port, Bytes bytes, LocalTime arrived) {
       return reporter_.discarded(port, Discard::unwanted);
     }
   }
-  if (is_snooped(frame->datagram.destination.address)) return forward_multicast(port, *frame, bytes);
+  if (fabric::is_snooped(frame->datagram.destination.address)) return forward_multicast(port, *frame, bytes);
   if (frame->datagram.destination.address == address_) return on_own_datagram(port, *frame);
   forward_by_station(port, *frame, bytes);
   if (boundary_ && frame->datagram.destination == wire::Endpoint{control::kBeaconGroup, control::kUdpPort})
@@ -203,11 +214,13 @@ void Switch::pass_on(PortId port, Bytes frame) {
 }
 
 void Switch::on_departure(PortId port, platform::StampTag tag, LocalTime departed) {
+  has_news_ = true;
   if (boundary_) boundary_->on_departure(port, tag, departed);
   if (transparent_) transparent_->on_departure(port, tag, departed);
 }
 
 void Switch::on_carrier(PortId port, bool up) {
+  has_news_ = true;
   carrier_[port] = up;
   multicast_.on_carrier(port, up, clock_.now());
   if (boundary_) boundary_->on_carrier(port, up);
@@ -216,6 +229,7 @@ void Switch::on_carrier(PortId port, bool up) {
 }
 
 LocalTime Switch::run() {
+  has_news_ = false;
   const LocalTime disk_due = boundary_ ? keep_settings() : LocalTime::never();
   const LocalTime timing_due = boundary_ ? boundary_->run() : LocalTime::never();
   if (boundary_ && status_reporter_.has_news(*boundary_)) {

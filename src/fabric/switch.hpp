@@ -7,6 +7,7 @@
 #include "fabric/multicast.hpp"
 #include "fabric/port_guard.hpp"
 #include "fabric/stations.hpp"
+#include "fabric/stream_table.hpp"
 #include "fabric/switch_store.hpp"
 #include "fabric/transparent_clock.hpp"
 #include "nodes/status_reporter.hpp"
@@ -35,6 +36,7 @@ struct SwitchConfig {
 };
 
 class Switch final : public platform::Node,
+                     public fabric::StreamTable,
                      private TimingPorts,
                      private timing::Transmitter,
                      private fabric::IgmpPorts,
@@ -46,6 +48,12 @@ class Switch final : public platform::Node,
   void on_departure(PortId port, platform::StampTag tag, LocalTime departed) override;
   void on_carrier(PortId port, bool up) override;
   LocalTime run() override;
+
+  PortId* choose_ports(PortId ingress, Bytes bytes, PortId* ports) override;
+  Duration audio_lifetime() const override { return audio_lifetime_; }
+
+  /// False if only streams that it knew of have passed since the last run().
+  bool has_news() const { return has_news_ || multicast_.has_news(); }
 
  private:
   void on_timing(PortId port, const wire::Frame& frame, Bytes bytes, LocalTime arrived);
@@ -69,6 +77,7 @@ class Switch final : public platform::Node,
   LocalTime keep_settings();
   void follow(const control::SwitchSettings& settings);
 
+  bool has_news_ = true;
   wire::Ipv4 address_;
   Duration audio_lifetime_;
   wire::Marks marks_;

@@ -21,7 +21,7 @@ class TimedQueue {
   }
 
   /// Returns whether it is now the first.
-  bool push(Item&& item) {
+  [[gnu::always_inline]] bool push(Item&& item) {
     if (tail_ == end_) [[unlikely]]
       make_room();
     Item* place = tail_++;
@@ -37,9 +37,17 @@ class TimedQueue {
     return item;
   }
 
+  /// Forgets the items before `first`, which have been moved from.
+  void drop_before(Item* first) {
+    head_ = first;
+    if (head_ == tail_) head_ = tail_ = slots_.get();
+  }
+
   bool empty() const { return head_ == tail_; }
   std::size_t size() const { return static_cast<std::size_t>(tail_ - head_); }
   TrueTime next() const { return empty() ? TrueTime::never() : head_->at; }
+  Item* begin() { return head_; }
+  Item* end() { return tail_; }
   const Item* begin() const { return head_; }
   const Item* end() const { return tail_; }
 

@@ -43,16 +43,23 @@ TrueTime Transmitter::transmit(TrueTime horizon) {
 
 // A frame that cannot be overtaken or pushed out leaves when the line is free, so it need not be put in the buffer.
 [[gnu::flatten]] inline void Transmitter::send_unhindered(TrueTime horizon) {
-  while (!offers_.empty()) {
-    const Offer& first = *offers_.begin();
-    const TrueTime start = std::max(first.at, queue_.free_at());
-    if (start > horizon || first.at < played_to_ - kMissedItsMoment) return;
-    if (start > first.at &&
-        (class_of(first.frame) != burst_.most_urgent || burst_.bytes > queue_.room() || junk_sent_.back() > first.at))
-      return;
-    queue_.send_at(first.frame.size(), start);
-    leave(offers_.pop(), start);
+  Inbox* const far_end = line_.short_cut();
+  const Duration length = line_.length();
+  const TrueTime missed = played_to_ - kMissedItsMoment;
+  const TrueTime waits_freely_from = burst_.bytes > queue_.room() ? TrueTime::never() : junk_sent_.back();
+  Offer* offer = offers_.begin();
+  for (const Offer* const end = offers_.end(); offer != end; ++offer) {
+    const TrueTime start = std::max(offer->at, queue_.free_at());
+    if (start > horizon || offer->at < missed) break;
+    if (start > offer->at && (offer->at < waits_freely_from || class_of(offer->frame) != burst_.most_urgent)) break;
+    queue_.send_at(offer->frame.size(), start);
+    if (far_end != nullptr && (offer->tag | offer->lag_ns) == 0) [[likely]] {
+      far_end->receive(std::move(offer->frame), start + length);
+    } else {
+      leave(Offer(std::move(*offer)), start);
+    }
   }
+  offers_.drop_before(offer);
 }
 
 bool Transmitter::goes_round(const Offer& offer) const {
@@ -99,7 +106,7 @@ void Transmitter::leave_queue(TrueTime undisturbed_until) {
   leave(std::move(offer), start);
 }
 
-void Transmitter::leave(Offer&& offer, TrueTime start) {
+[[gnu::noinline]] void Transmitter::leave(Offer&& offer, TrueTime start) {
   if (offer.tag != 0 && !line_stamps_) stamps_.push({start, port_, std::exchange(offer.tag, 0)});
   line_.send(std::move(offer.frame), start - Duration{offer.lag_ns}, offer.tag);
 }

@@ -33,11 +33,24 @@ class alignas(64) Transmitter {
   void reserve(std::size_t frames);
 
   void offer(Frame&& frame, TrueTime ready, std::uint32_t tag, std::uint32_t lag_ns = 0) {
-    if (offers_.empty()) burst_ = {};
-    burst_.bytes += wire::stored_size(frame.size());
-    burst_.most_urgent = std::min(burst_.most_urgent, class_of(frame));
+    add_to_burst({wire::stored_size(frame.size()), class_of(frame)});
     offers_.push({ready, std::move(frame), tag, lag_ns});
   }
+
+  /// What some frames come to.
+  struct Burst {
+    std::size_t bytes = 0;  ///< as stored
+    Rank most_urgent = wire::Traffic::other;
+  };
+
+  /// The same for one of the many copies of a frame that is_stream(), which comes to `alone`.
+  [[gnu::always_inline]] void offer_stream(Frame&& frame, TrueTime ready, Burst alone) {
+    add_to_burst(alone);
+    offers_.push({ready, std::move(frame)});
+  }
+  static Burst burst_of_stream(const Frame& frame) { return {wire::stored_size(frame.size()), frame.traffic()}; }
+
+  Line& line() { return line_; }
 
   /// For a PTP message that is passed on with no correction, and so must be held up by the model alone. If a real-time
   /// world has played this queue beyond `ready`, it waits as long as it would now, counted from `ready`.
@@ -73,12 +86,10 @@ class alignas(64) Transmitter {
     std::uint32_t lag_ns = 0;  ///< it goes on the line this long before it leaves the queue
   };
 
-  /// Takes in all that has been offered since no offer was last waiting to be played.
-  struct Burst {
-    std::size_t bytes = 0;
-    Rank most_urgent = wire::Traffic::other;
-  };
-
+  void add_to_burst(Burst more) {
+    if (!offers_.empty()) more = {burst_.bytes + more.bytes, std::min(burst_.most_urgent, more.most_urgent)};
+    burst_ = more;
+  }
   static Rank rank_of(const Frame& frame) { return frame.is_bulk() ? Rank::bulk() : frame.traffic(); }
   Rank class_of(const Frame& frame) const {
     return frame.traffic() == wire::Traffic::timing && !timing_priority_ ? wire::Traffic::other : rank_of(frame);
@@ -93,7 +104,7 @@ class alignas(64) Transmitter {
   void leave_queue(TrueTime undisturbed_until);
 
   TimedQueue<Offer> offers_;
-  Burst burst_;
+  Burst burst_;  ///< all that has been offered since no offer was last waiting to be played
   TrueTime played_to_;
   bool carrier_ = false;
   bool line_stamps_;

@@ -81,8 +81,7 @@ FrameWriter::FrameWriter(const FrameRing& ring) : ring_(ring), in_use_(ring.coun
   free_.reserve(ring.count_);
 }
 
-void FrameWriter::write(TrueTime at, Bytes head, Bytes body) {
-  const std::size_t length = head.size() + body.size();
+[[gnu::always_inline]] inline std::uint8_t* FrameWriter::begin_record(TrueTime at, std::size_t length) {
   CORVANE_ASSERT(length > 0 && length <= wire::kMaxFrameSize);
   if (!fits(offset_of(position_), length)) open_block();
   FrameRing::Block& block = ring_.block_at(position_);
@@ -90,9 +89,18 @@ void FrameWriter::write(TrueTime at, Bytes head, Bytes body) {
   prefetch_to_write(&block.records[offset], record_bytes(length));
   block.header_at(offset).time.store(at.ns, std::memory_order_relaxed);
   block.header_at(offset).length.store(static_cast<std::uint32_t>(length), std::memory_order_relaxed);
-  copy_bytes(head, block.frame_at(offset));
-  copy_bytes(body, block.frame_at(offset) + head.size());
   position_ += record_bytes(length);
+  return block.frame_at(offset);
+}
+
+void FrameWriter::write(TrueTime at, Bytes head, Bytes body) {
+  copy_bytes(body, copy_bytes(head, begin_record(at, head.size() + body.size())));
+  ring_.positions_.written->store(position_, std::memory_order_release);
+}
+
+void FrameWriter::write(std::span<const TimedFrame> frames) {
+  for (const TimedFrame& frame : frames)
+    std::memcpy(begin_record(frame.at, frame.bytes.size()), frame.bytes.data(), frame.bytes.size());
   ring_.positions_.written->store(position_, std::memory_order_release);
 }
 

@@ -59,6 +59,11 @@ class FrameRing {
   std::uint32_t stride_;
 };
 
+struct TimedFrame {
+  Bytes bytes;
+  TrueTime at;
+};
+
 /// For one thread. Safe in real time, but for the page faults of a backlog that is longer than any before.
 class alignas(64) FrameWriter {
  public:
@@ -66,6 +71,9 @@ class alignas(64) FrameWriter {
 
   /// The frame is `head` and then `body`, of 1 to wire::kMaxFrameSize bytes together. Readers see it at once.
   void write(TrueTime at, Bytes head, Bytes body = {});
+
+  /// Readers see them when all are written.
+  void write(std::span<const TimedFrame> frames);
 
   /// Blocks that were overwritten before every reader had committed them.
   std::uint64_t overwritten() const { return overwritten_; }
@@ -77,6 +85,7 @@ class alignas(64) FrameWriter {
   void forecast(Forecast& forecast, std::size_t bytes) const;
 
  private:
+  std::uint8_t* begin_record(TrueTime at, std::size_t length);
   void open_block();
   std::uint16_t choose_block(std::uint64_t serial);
 
@@ -85,11 +94,6 @@ class alignas(64) FrameWriter {
   boost::circular_buffer<std::uint16_t> in_use_;  ///< oldest first
   std::vector<std::uint16_t> free_;
   std::uint64_t overwritten_ = 0;
-};
-
-struct TimedFrame {
-  Bytes bytes;
-  TrueTime at;
 };
 
 /// For one thread. Safe in real time. A ring may have a second reader, which sees the same frames.

@@ -53,6 +53,12 @@ class MemoryPort : public Port {
     (is_media ? has_sent_media_ : is_timing ? has_sent_timing_ : has_sent_control_) = true;
   }
 
+  void send_streams(std::span<const TimedFrame> frames) final {
+    if (!has_carrier()) return;
+    link_->out().media.write(frames);
+    has_sent_media_ = true;
+  }
+
   void expect(std::size_t bytes) final {
     if (link_) link_->prefetch_to_send(bytes);
   }
@@ -162,11 +168,10 @@ class MemoryPort : public Port {
   }
 
   bool drain(FrameReader& reader, TrueTime now, std::size_t most, Receiver& receiver) {
-    wire::FrameBuffer buffer;
     const bool is_up = link_->has_carrier();
     std::size_t taken = 0;
     for (; taken < most; ++taken) {
-      const std::optional<TimedFrame> frame = reader.take(buffer, now);
+      const std::optional<TimedFrame> frame = reader.take(receiver.next_place(), now);
       if (!frame) break;
       if (frame->at < now - kOldestFrame) {
         ++losses_;

@@ -4,6 +4,7 @@
 #include "base/bytes.hpp"
 #include "evidence/true_time.hpp"
 #include "platform/ports.hpp"
+#include "ports/frame_ring.hpp"
 #include "timing/status.hpp"
 
 namespace corvane::ports {
@@ -20,8 +21,14 @@ class Port {
     /// checked. `at` is its stamp: not after the turn's `now`, and not over kOldestFrame before it.
     virtual void arrived(Bytes frame, TrueTime at) = 0;
 
+    /// A port that puts the next frame here, before it calls arrived(), spares a copy.
+    virtual std::span<std::uint8_t, wire::kMaxFrameSize> next_place() { return spare_; }
+
     /// Only from a port that stamps_departures(), for a frame that was sent with a tag.
     virtual void departed(platform::StampTag tag, TrueTime at) = 0;
+
+   private:
+    static inline thread_local wire::FrameBuffer spare_;
   };
 
   /// Older frames are dropped, and not given a false stamp.
@@ -36,6 +43,11 @@ class Port {
   /// `at` is when the frame's first bit reaches the far end, by the switch's own queue. A port that stamps_departures()
   /// ignores it. Without carrier the frame is dropped.
   virtual void send(Bytes frame, TrueTime at, platform::StampTag tag) = 0;
+
+  /// The same for several frames with no tags, each a datagram for a group that wire::is_stream().
+  virtual void send_streams(std::span<const TimedFrame> frames) {
+    for (const TimedFrame& frame : frames) send(frame.bytes, frame.at, platform::kNoStamp);
+  }
 
   /// Media of about `bytes` in all is to be sent in this turn, so the port may ask for the memory that it will need.
   virtual void expect(std::size_t /*bytes*/) {}

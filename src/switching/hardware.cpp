@@ -31,14 +31,11 @@ class OutputLine final : public fabric::Line {
 
 class InputLine final : public fabric::Line {
  public:
-  explicit InputLine(fabric::Inbox& inbox) : inbox_(inbox) {}
+  explicit InputLine(fabric::Inbox& inbox) { lead_to(inbox); }
 
   void send(fabric::Frame&& frame, TrueTime leaves, std::uint32_t /*tag*/) override {
-    inbox_.receive(std::move(frame), leaves);
+    far_end_->receive(std::move(frame), leaves);
   }
-
- private:
-  fabric::Inbox& inbox_;
 };
 
 class NoConverters final : public platform::Converters {
@@ -132,7 +129,10 @@ class MachineHardware final : public Hardware {
   fabric::PortBank& ports() override { return ports_; }
   fabric::Line& input_line(PortId port) override { return inputs_[port]; }
   void begin_turn(TrueTime now) override { clock_.move_to(now); }
-  void seat(std::unique_ptr<platform::Node> node) override { node_ = std::move(node); }
+  void seat(std::unique_ptr<platform::Node> node) override {
+    node_ = std::move(node);
+    ports_.forward_streams_by(dynamic_cast<fabric::StreamTable*>(node_.get()));
+  }
   void deliver(fabric::PortRange from, TrueTime now) override { ports_.deliver(*node_, from, now); }
   void run() override { next_run_ = MachineClock::when(node_->run()); }
   TrueTime next_run() const override { return next_run_; }

@@ -54,6 +54,12 @@ class Hardware {
   /// When run() is next wanted.
   virtual TrueTime next_run() const = 0;
 
+  /// Called every few dozen frames while a turn reads its ports.
+  virtual void note_reading() {}
+
+  /// The frames have just been given to a port that leaves the process.
+  virtual void note_streams_sent(std::span<const ports::TimedFrame> /*frames*/) {}
+
   /// After the last turn.
   virtual void finish(TrueTime /*now*/) {}
 };

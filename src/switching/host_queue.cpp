@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "fabric/snooping.hpp"
 #include "nodes/timekeeper.hpp"
 #include "wire/classify.hpp"
 #include "wire/stream_group.hpp"
@@ -37,9 +38,6 @@ bool is_igmp(Bytes frame) {
          frame[kProtocolAt] == 2;
 }
 
-/// A switch floods 224.0.0.x, whatever it carries.
-bool goes_only_to_members(wire::Endpoint to) { return wire::is_stream(to) && to.address.bits >> 8 != 0xe0'0000; }
-
 }  // namespace
 
 HostQueue::HostQueue(PortId port, const fabric::PortSpec& spec, HostLimits limits, fabric::Line& line,
@@ -55,11 +53,11 @@ HostQueue::HostQueue(PortId port, const fabric::PortSpec& spec, HostLimits limit
   to_many_.waiting.reserve(kUsualBurst);
 }
 
-void HostQueue::offer(fabric::Frame&& frame, TrueTime stamp, TrueTime ready) {
+[[gnu::flatten]] void HostQueue::offer(fabric::Frame&& frame, TrueTime stamp, TrueTime ready) {
   const Bytes bytes = frame.bytes();
   // Whatever else a frame is, only plain UDP is spared the pacers, so no odd header can pass for a stream or for PTP.
   const std::optional<wire::Datagram> datagram = frame.is_plain_udp() ? wire::peek_udp(bytes) : std::nullopt;
-  if (datagram && goes_only_to_members(datagram->destination)) {
+  if (datagram && wire::is_stream(datagram->destination) && fabric::is_snooped(datagram->destination.address)) {
     if (frame.traffic() <= wire::Traffic::audio && !has_room_for_audio(datagram->destination.address, ready)) {
       ++refused_;
       return;
@@ -84,7 +82,7 @@ bool HostQueue::has_room_for_audio(wire::Ipv4 group, TrueTime ready) {
   return true;
 }
 
-void HostQueue::pace(Pacer& pacer, fabric::Frame&& frame, TrueTime ready, Duration charge) {
+[[gnu::noinline]] void HostQueue::pace(Pacer& pacer, fabric::Frame&& frame, TrueTime ready, Duration charge) {
   const TrueTime start = std::max(ready, pacer.charged_until - pacer.burst);
   if (start > ready + kLongestWait) {
     ++refused_;

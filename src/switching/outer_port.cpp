@@ -22,27 +22,26 @@ constexpr Duration kLongestPause = 100ms;
 
 constexpr std::size_t kUsualBurst = 64;
 
-/// A port's frames wait for the end of the turn, while its memory comes from the host's core.
-constexpr std::size_t kMostGathered = 8;
+constexpr std::size_t kMostInABatch = 16;
 constexpr std::size_t kMostExpected = 2048;
 constexpr std::size_t kRingOverhead = 32;
 
 }  // namespace
 
 OuterPort::OuterPort(ports::Port& port, PortId id, const fabric::PortSpec& spec, fabric::PortBank& bank,
-                     fabric::FramePool& frames, std::unique_ptr<HostQueue> host_queue, TrueTime now)
+                     fabric::FramePool& frames, std::unique_ptr<HostQueue> host_queue, TrueTime& next_out, TrueTime now)
     : port_(port),
       bank_(bank),
       frames_(frames),
       host_queue_(std::move(host_queue)),
       id_(id),
-      is_on_real_line_(port.stamps_departures()),
       picoseconds_per_byte_(8'000'000'000'000 / spec.bits_per_second),
       least_charge_(std::max(line_time(kShortestCharged), host_queue_ ? kLeastChargeForAHost : 1ns)),
       most_charge_(std::max(line_time(wire::kMaxFrameSize), least_charge_)),
       longest_burst_(std::max(line_time(spec.buffer_bytes / 2), 2 * most_charge_)),
-      now_(now) {
-  held_.reserve(kUsualBurst);
+      now_(now),
+      outbox_(fabric::Inbox::outward(spec.bits_per_second, port.stamps_departures(), next_out)) {
+  outbox_.reserve(kUsualBurst);
 }
 
 // What a port may not send yet stays in its ring, so a host that sends faster than its line loses only its own frames.
@@ -58,6 +57,7 @@ void OuterPort::receive(TrueTime now, Intake& intake) {
 
 void OuterPort::arrived(Bytes bytes, TrueTime at) {
   fabric::Frame frame = frames_.copy(bytes);
+  ++intake_->frames;
   if (frame.is_media()) {
     intake_->has_media = true;
     quiet_from_ = now_ + kLongestPause;
@@ -70,25 +70,39 @@ void OuterPort::arrived(Bytes bytes, TrueTime at) {
   bank_.inbox(id_).receive(std::move(frame), at);
 }
 
-void OuterPort::send(fabric::Frame&& frame, TrueTime arrives, std::uint32_t tag, TrueTime now) {
-  const TrueTime wholly_in = is_on_real_line_ ? arrives : arrives + line_time(frame.size());
-  if (held_.empty()) port_.expect(std::max(sent_in_last_turn_, frame.size()));
-  held_.push({wholly_in, arrives, std::move(frame), tag});
-  if (held_.size() >= kMostGathered) send_held(now);
+void OuterPort::prefetch(TrueTime now) {
+  std::size_t bytes = 0;
+  for (const fabric::Inbox::Arrival& each : outbox_.waiting()) {
+    if (each.at > now || bytes >= kMostExpected) break;
+    bytes += each.frame.size() + kRingOverhead;
+  }
+  port_.expect(std::min(bytes, kMostExpected));
 }
 
-void OuterPort::send_held(TrueTime now) {
-  while (held_.next() <= now) {
-    const Held held = held_.pop();
-    sent_in_turn_ += held.frame.size() + kRingOverhead;
-    port_.send(held.frame.bytes(), held.first_bit, held.tag);
+void OuterPort::hand_over(TrueTime now, Hardware& hardware) {
+  static thread_local std::array<ports::TimedFrame, kMostInABatch> batch;
+  const std::span<const fabric::Inbox::Arrival> waiting = outbox_.waiting();
+  std::size_t sent = 0;
+  while (sent < waiting.size() && waiting[sent].at <= now) {
+    const fabric::Inbox::Arrival& first = waiting[sent];
+    std::size_t count = 0;
+    for (const fabric::Inbox::Arrival& each : waiting.subspan(sent)) {
+      if (count == batch.size() || each.at > now || !each.frame.is_stream() || each.tag != 0) break;
+      batch[count++] = {each.frame.outline(), each.first_bit};
+    }
+    if (count > 0) {
+      port_.send_streams(std::span(batch).first(count));
+      hardware.note_streams_sent(std::span(batch).first(count));
+    } else {
+      port_.send(first.frame.outline(), first.first_bit, first.tag);
+    }
+    sent += std::max<std::size_t>(count, 1);
   }
+  outbox_.drop(sent);
 }
 
 TrueTime OuterPort::flush(TrueTime now) {
-  send_held(now);
-  if (sent_in_turn_ > 0) sent_in_last_turn_ = std::min(std::exchange(sent_in_turn_, 0), kMostExpected);
-  return std::min({port_.flush(now), held_.next(), host_queue_ ? host_queue_->next_transmission() : TrueTime::never()});
+  return std::min(port_.flush(now), host_queue_ ? host_queue_->next_transmission() : TrueTime::never());
 }
 
 }  // namespace corvane::switching

@@ -5,6 +5,7 @@
 
 #include "fabric/port_bank.hpp"
 #include "ports/port.hpp"
+#include "switching/hardware.hpp"
 #include "switching/host_queue.hpp"
 
 namespace corvane::switching {
@@ -13,21 +14,30 @@ class OuterPort final : private ports::Port::Receiver {
  public:
   /// What one turn took in.
   struct Intake {
+    std::size_t frames = 0;
     bool has_media = false;
     bool has_left_some = false;
     Duration lateness{};  ///< of the oldest frame of media from another switch
   };
 
-  /// A host on a memory link has a `host_queue`, whose line leads to the bank. The references outlive the port.
+  /// A host on a memory link has a `host_queue`, whose line leads to the bank. `next_out` is kept at the
+  /// time of the first frame in the outbox. The references outlive the port.
   OuterPort(ports::Port& port, PortId id, const fabric::PortSpec& spec, fabric::PortBank& bank,
-            fabric::FramePool& frames, std::unique_ptr<HostQueue> host_queue, TrueTime now);
+            fabric::FramePool& frames, std::unique_ptr<HostQueue> host_queue, TrueTime& next_out, TrueTime now);
 
   /// Takes what the far end has sent by `now` towards the bank's inbox.
   void receive(TrueTime now, Intake& intake);
 
-  void send(fabric::Frame&& frame, TrueTime arrives, std::uint32_t tag, TrueTime now);
+  /// The frames that are on their way to the far end.
+  fabric::Inbox& outbox() { return outbox_; }
 
-  /// Ends a turn in which either was called, and returns when the port next needs one.
+  /// Some time before hand_over().
+  void prefetch(TrueTime now);
+
+  /// Gives the port what has arrived by `now`.
+  void hand_over(TrueTime now, Hardware& hardware);
+
+  /// Ends a turn in which receive() or hand_over() was called, and returns when the port next needs one.
   TrueTime flush(TrueTime now);
 
   /// True for a host that sends no media, and so nothing that is in a hurry.
@@ -37,14 +47,7 @@ class OuterPort final : private ports::Port::Receiver {
   std::uint64_t refused() const { return host_queue_ ? host_queue_->dropped() : 0; }
 
  private:
-  struct Held {
-    TrueTime at;  ///< of its last bit
-    TrueTime first_bit;
-    fabric::Frame frame;
-    std::uint32_t tag = 0;
-  };
-
-  void send_held(TrueTime now);
+  std::span<std::uint8_t, wire::kMaxFrameSize> next_place() override { return frames_.next_place(); }
   void arrived(Bytes bytes, TrueTime at) override;
   void departed(platform::StampTag tag, TrueTime at) override { bank_.stamp_departure({at, id_, tag}); }
   Duration line_time(std::size_t size) const { return Duration{wire::line_size(size) * picoseconds_per_byte_ / 1000}; }
@@ -54,7 +57,6 @@ class OuterPort final : private ports::Port::Receiver {
   fabric::FramePool& frames_;
   std::unique_ptr<HostQueue> host_queue_;
   PortId id_;
-  bool is_on_real_line_;
   std::uint64_t picoseconds_per_byte_;
   Duration least_charge_;   ///< for a frame, however short
   Duration most_charge_;    ///< for the longest
@@ -64,9 +66,7 @@ class OuterPort final : private ports::Port::Receiver {
   TrueTime last_turn_;
   TrueTime quiet_from_;
   Intake* intake_ = nullptr;
-  fabric::TimedQueue<Held> held_;
-  std::size_t sent_in_turn_ = 0;  ///< in bytes
-  std::size_t sent_in_last_turn_ = 0;
+  fabric::Inbox outbox_;
 };
 
 }  // namespace corvane::switching

@@ -40,6 +40,9 @@ constexpr Duration kLongTick = fabric::kMissedItsMoment / kTurnsBetweenLooks;
 constexpr Duration kLongestStep = 500us;
 constexpr Duration kLongestPlayedInSteps = 200ms;
 
+constexpr std::size_t kPortsAhead = 2;
+constexpr std::size_t kFramesForEachNote = 128;
+
 std::unique_ptr<platform::Disk> mount(const SwitchPlan& plan, const char* extension) {
   if (plan.disks.empty()) return nullptr;
   return std::make_unique<os::FileDisk>(plan.disks / (plan.name + extension));
@@ -61,7 +64,8 @@ class SwitchGroup::Member final : public Enclosure {
         disk_(mount(plan_, ".disk")),
         link_disk_(mount(plan_, ".disk.links")),
         keys_(mount_keys(plan_)),
-        ends_(plan_.ports.size()) {}
+        ends_(plan_.ports.size()),
+        next_out_(ends_.size(), TrueTime::never()) {}
 
   Result<> open_ports(ports::Poller& poller, std::vector<ports::Port*>& opened) {
     for (PortId id = 0; id < ends_.size(); ++id) {
@@ -80,13 +84,17 @@ class SwitchGroup::Member final : public Enclosure {
   void power_up(const MakeHardware& make_hardware, TrueTime now) {
     hardware_ = make_hardware(*this, now);
     bank_ = &hardware_->ports();
+    sending_.reserve(ends_.size());
     bank_->reserve(kReservedOnAPort);
     for (PortId id = 0; id < ends_.size(); ++id) {
       if (!ends_[id].port) continue;
       ends_[id].outer =
-          &outer_.emplace_back(*ends_[id].port, id, plan_.ports[id].spec, *bank_, frames_, host_queue(id), now);
+          &outer_.emplace_back(*ends_[id].port, id, plan_.ports[id].spec, *bank_, frames_, host_queue(id), next_out_[id], now);
+      lead(id, ends_[id].outer->outbox());
     }
-    hardware_->seat(std::make_unique<nodes::Switch>(plan_.config, hardware_->platform(), *bank_));
+    auto node = std::make_unique<nodes::Switch>(plan_.config, hardware_->platform(), *bank_);
+    switch_ = node.get();
+    hardware_->seat(std::move(node));
   }
 
   void connect(std::span<const std::unique_ptr<Member>> members, std::size_t own_position) {
@@ -94,7 +102,7 @@ class SwitchGroup::Member final : public Enclosure {
       const auto* link = std::get_if<InnerLink>(&plan_.ports[id].link);
       if (link == nullptr) continue;
       CORVANE_ASSERT(link->to > own_position ? link->port == 0 : id == 0);
-      ends_[id].inbox = &members[link->to]->bank_->inbox(link->port);
+      lead(id, members[link->to]->bank_->inbox(link->port));
       has_inner_uplink_ |= link->to < own_position;
     }
   }
@@ -107,7 +115,11 @@ class SwitchGroup::Member final : public Enclosure {
     for (PortId id = 0; id < ends_.size(); ++id) {
       End& end = ends_[id];
       end.is_in_turn = !round || end.wanted <= now || (*round + id) % kTurnsBetweenLooks == 0;
-      if (end.is_in_turn && end.outer != nullptr) end.outer->receive(now, intake);
+      if (!end.is_in_turn || end.outer == nullptr) continue;
+      end.outer->receive(now, intake);
+      if (intake.frames < kFramesForEachNote) continue;
+      intake.frames = 0;
+      hardware_->note_reading();
     }
   }
 
@@ -121,10 +133,38 @@ class SwitchGroup::Member final : public Enclosure {
   void forward_down(TrueTime until) {
     do {
       hardware_->deliver(bank_->all(), until);
-      if (until == now_) hardware_->run();
+      if (until == now_ && (switch_->has_news() || hardware_->next_run() <= now_)) hardware_->run();
       bank_->transmit(bank_->all(), until);
     } while (bank_->next_stamp() <= until);
-    if (until == now_) flush();
+  }
+
+  /// A port's memory comes from its host's core while those before it are written.
+  void hand_over() {
+    sending_.clear();
+    for (PortId id = 0; id < ends_.size(); ++id) {
+      if (next_out_[id] > now_) continue;
+      ends_[id].is_in_turn = true;
+      sending_.push_back(ends_[id].outer);
+    }
+    for (std::size_t n = 0; n < sending_.size() + kPortsAhead; ++n) {
+      if (n < sending_.size()) sending_[n]->prefetch(now_);
+      if (n >= kPortsAhead) sending_[n - kPortsAhead]->hand_over(now_, *hardware_);
+    }
+  }
+
+  void flush() {
+    flush_due_ = TrueTime::never();
+    for (PortId id = 0; id < ends_.size(); ++id) {
+      End& end = ends_[id];
+      flush_due_ = std::min(flush_due_, next_out_[id]);
+      if (!end.is_in_turn) continue;
+      if (end.outer != nullptr) {
+        const TrueTime due = end.outer->flush(now_);
+        flush_due_ = std::min(flush_due_, due);
+        end.wanted = end.outer->is_quiet(now_) ? due : now_;
+      }
+      follow_carrier(id, now_);
+    }
   }
 
   TrueTime next_turn() const {
@@ -155,10 +195,7 @@ class SwitchGroup::Member final : public Enclosure {
   const ports::Port* outer_port(PortId port) const override { return ends_[port].port.get(); }
 
   void carry(PortId port, fabric::Frame&& frame, TrueTime arrives, std::uint32_t tag) override {
-    End& end = ends_[port];
-    end.is_in_turn = true;
-    if (end.outer != nullptr) return end.outer->send(std::move(frame), arrives, tag, now_);
-    if (end.inbox != nullptr) end.inbox->receive(std::move(frame), arrives);
+    if (fabric::Inbox* inbox = ends_[port].inbox) inbox->receive(std::move(frame), arrives, tag);
   }
 
   void set_enabled(PortId port, bool enabled) override {
@@ -168,9 +205,9 @@ class SwitchGroup::Member final : public Enclosure {
   }
 
  private:
-  /// Of one port's link. It has either an inbox or an outer port, or else leads nowhere.
+  /// Of one port's link. With no inbox it leads nowhere.
   struct End {
-    fabric::Inbox* inbox = nullptr;
+    fabric::Inbox* inbox = nullptr;  ///< another switch's, or the outer port's outbox
     OuterPort* outer = nullptr;
     std::unique_ptr<ports::Port> port;
     TrueTime wanted;          ///< when it next needs a turn, at the latest
@@ -180,25 +217,16 @@ class SwitchGroup::Member final : public Enclosure {
     TrueTime may_rise_at;
   };
 
+  void lead(PortId id, fabric::Inbox& far_end) {
+    ends_[id].inbox = &far_end;
+    bank_->line(id).lead_to(far_end);
+  }
+
   std::unique_ptr<HostQueue> host_queue(PortId id) {
     const auto& link = std::get<OuterLink>(plan_.ports[id].link);
     if (!link.queues_input) return nullptr;
     const HostLimits limits{link.is_paced, plan_.config.audio_lifetime};
     return std::make_unique<HostQueue>(id, plan_.ports[id].spec, limits, hardware_->input_line(id), frames_);
-  }
-
-  void flush() {
-    flush_due_ = TrueTime::never();
-    for (PortId id = 0; id < ends_.size(); ++id) {
-      End& end = ends_[id];
-      if (!end.is_in_turn) continue;
-      if (end.outer != nullptr) {
-        const TrueTime due = end.outer->flush(now_);
-        flush_due_ = std::min(flush_due_, due);
-        end.wanted = end.outer->is_quiet(now_) ? due : now_;
-      }
-      follow_carrier(id, now_);
-    }
   }
 
   void follow_carrier(PortId id, TrueTime now) {
@@ -222,8 +250,11 @@ class SwitchGroup::Member final : public Enclosure {
   std::unique_ptr<platform::Disk> link_disk_;
   std::unique_ptr<control::KeyStore> keys_;
   std::vector<End> ends_;
+  std::vector<TrueTime> next_out_;  ///< of each outer port's outbox
+  std::vector<OuterPort*> sending_;  ///< in this turn
   std::unique_ptr<Hardware> hardware_;
   fabric::PortBank* bank_ = nullptr;
+  const nodes::Switch* switch_ = nullptr;
   std::deque<OuterPort> outer_;
   bool has_inner_uplink_ = false;
   TrueTime now_;
@@ -269,7 +300,11 @@ SwitchGroup::Turn SwitchGroup::turn(TrueTime now, TrueTime due) {
 
 void SwitchGroup::forward(TrueTime until) {
   for (std::size_t position = members_.size(); position-- > 0;) members_[position]->forward_up(until);
-  for (const auto& member : members_) member->forward_down(until);
+  for (const auto& member : members_) {
+    member->forward_down(until);
+    member->hand_over();
+    if (until == last_turn_) member->flush();
+  }
 }
 
 void SwitchGroup::finish(TrueTime now) {
