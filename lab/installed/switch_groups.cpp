@@ -1,6 +1,7 @@
 #include "installed/switch_groups.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "rig/demand.hpp"
 #include "rig/settings.hpp"
@@ -9,56 +10,33 @@
 namespace corvane::installed {
 namespace {
 
-/// In and out, of all the switches of one process. See journal/installed-rehearsal.md.
+/// Of the frames that enter and leave one process. See journal/switch-work.md.
 constexpr double kMostFramesPerSecond = 1'500'000;
+
+/// A frame between two switches of one process is not copied, and costs so much of one that enters or leaves it.
+constexpr double kCostWithinAProcess = 0.5;
 
 bool is_switch(const show::Node& node) { return node.role == show::Role::network_switch; }
 
-struct Part {
-  SwitchGroup switches;
-  double frames = 0;
+struct Trunk {
+  NodeId upper;
+  NodeId lower;
+  double frames;  ///< a second, both ways
 };
 
-class Divider {
- public:
-  Divider(const show::Show& show, const std::set<NodeId>& alone)
-      : show_(show), alone_(alone), frames_(frames_per_second(show)) {}
-
-  std::vector<SwitchGroup> divide() {
-    for (const NodeId node : all_switches(show_)) {
-      if (!show::uplink_of(show_, node, show_.nodes[node].network)) groups_.push_back(grow(node).switches);
-    }
-    std::ranges::sort(groups_);
-    return groups_;
+/// The busiest first.
+std::vector<Trunk> trunks_of(const show::Show& show) {
+  const std::vector<show::LinkLoad> loads = show::link_loads(show, show.routes);
+  std::vector<Trunk> trunks;
+  for (const NodeId node : all_switches(show)) {
+    const std::optional<LinkId> link = show::uplink_of(show, node, show.nodes[node].network);
+    if (!link) continue;
+    const double frames = loads[*link].down.packets_per_second + loads[*link].up.packets_per_second;
+    trunks.push_back({show.links[*link].upper.node, node, frames});
   }
-
- private:
-  /// Returns the part that has `top` as its root. It takes in the lightest parts below, and the rest become groups.
-  Part grow(NodeId top) {
-    std::vector<Part> below;
-    for (const LinkId link : show_.nodes[top].ports) {
-      const NodeId lower = show_.links[link].lower.node;
-      if (lower != top && is_switch(show_.nodes[lower])) below.push_back(grow(lower));
-    }
-    std::ranges::stable_sort(below, {}, &Part::frames);
-    Part own{{top}, frames_[top]};
-    for (const Part& part : below) {
-      if (alone_.contains(top) || alone_.contains(part.switches.front()) ||
-          own.frames + part.frames > kMostFramesPerSecond) {
-        groups_.push_back(part.switches);
-        continue;
-      }
-      own.frames += part.frames;
-      own.switches.insert(own.switches.end(), part.switches.begin(), part.switches.end());
-    }
-    return own;
-  }
-
-  const show::Show& show_;
-  const std::set<NodeId>& alone_;
-  std::vector<double> frames_;
-  std::vector<SwitchGroup> groups_;
-};
+  std::ranges::stable_sort(trunks, std::greater{}, &Trunk::frames);
+  return trunks;
+}
 
 }  // namespace
 
@@ -107,8 +85,25 @@ std::set<NodeId> switches_stopped_by(const show::Show& show, const show::Scenari
   return stopped;
 }
 
+// To cross between processes costs a frame two copies and a wait, so the trunks that are cut are the idlest.
 std::vector<SwitchGroup> group_switches(const show::Show& show, const std::set<NodeId>& alone) {
-  return Divider(show, alone).divide();
+  std::vector<double> loads = frames_per_second(show);  // of each group, under its top switch
+  std::vector<SwitchGroup> groups(show.nodes.size());
+  std::vector<NodeId> top_of(show.nodes.size());
+  for (const NodeId node : all_switches(show)) groups[top_of[node] = node] = {node};
+  for (const Trunk& trunk : trunks_of(show)) {
+    const NodeId top = top_of[trunk.upper];
+    const double load = loads[top] + loads[trunk.lower] - (2 - kCostWithinAProcess) * trunk.frames;
+    if (alone.contains(trunk.upper) || alone.contains(trunk.lower) || load > kMostFramesPerSecond) continue;
+    loads[top] = load;
+    for (const NodeId node : std::exchange(groups[trunk.lower], {})) {
+      groups[top].push_back(node);
+      top_of[node] = top;
+    }
+  }
+  std::erase(groups, SwitchGroup{});
+  std::ranges::sort(groups);
+  return groups;
 }
 
 }  // namespace corvane::installed

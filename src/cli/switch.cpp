@@ -131,6 +131,7 @@ void check_disks(const fs::path& folder) {
 
 Result<Exit> run_until_stopped(std::vector<switching::SwitchPlan> plans, Duration tick, const Arguments& arguments,
                                const SwitchHooks& hooks) {
+  switching::prepare_heap(plans);
   set_up_log(arguments.network.empty() ? plans.front().name : arguments.network, arguments);
   const char* state = std::getenv("STATE_DIRECTORY");
   const fs::path disks = arguments.disks.empty() && state != nullptr ? state : arguments.disks;

@@ -6,7 +6,6 @@
 #include "base/assert.hpp"
 #include "base/prefetch.hpp"
 #include "fabric/snooping.hpp"
-#include "wire/classify.hpp"
 #include "wire/stream_group.hpp"
 
 namespace corvane::fabric {
@@ -24,7 +23,8 @@ FramePool::FramePool(std::size_t reserve, bool crosses_threads)
     : crosses_threads_(crosses_threads),
       shelf_(std::make_unique<Shelf>()),
       kept_(crosses_threads ? 0 : kRememberedKept) {
-  grow(reserve / kFewestInASlab + 1);
+  const std::size_t slabs = reserve / kFewestInASlab + 1;
+  while (slabs_.size() < slabs) grow(std::min(slabs - slabs_.size(), kSlabsInABlock));
   change_slab(passing_);
 }
 
@@ -109,7 +109,7 @@ void FramePool::change_slab(Filling& filling) {
 }
 
 Slab& FramePool::take_latest() {
-  if (shelf_->free == nullptr) grow(slabs_.size());
+  if (shelf_->free == nullptr) grow(std::min(slabs_.size(), kSlabsInABlock));
   Slab& slab = *std::exchange(shelf_->free, shelf_->free->next_free);
   prefetch_to_write(shelf_->free);
   return slab;

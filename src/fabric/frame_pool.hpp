@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "fabric/frame.hpp"
+#include "wire/classify.hpp"
 
 namespace corvane::fabric {
 
@@ -17,6 +18,7 @@ class FramePool {
 
   /// By which frames are put in their classes.
   void set_marks(const wire::Marks& marks) { marks_ = marks; }
+  wire::Traffic classify(Bytes frame) const { return wire::classify(frame, marks_); }
 
   /// `bytes` is at most wire::kMaxFrameSize long.
   Frame copy(Bytes bytes) { return copy(passing_, bytes); }
@@ -50,6 +52,7 @@ class FramePool {
   };
 
   static constexpr std::size_t kFewestInASlab = Slab::kRoom / (sizeof(FrameLabel) + wire::kMaxFrameSize);
+  static constexpr std::size_t kSlabsInABlock = 32;
   static constexpr std::size_t kRememberedKept = 61;
 
   Frame copy(Filling& filling, Bytes bytes);

@@ -67,6 +67,11 @@ class alignas(64) Inbox {
     }
   }
 
+  void list_lines(LineList& lines) const {
+    lines.add(this);
+    arrivals_.list_lines(lines);
+  }
+
   void count_taken() { ++taken_; }
   std::uint64_t taken() const { return taken_; }
 

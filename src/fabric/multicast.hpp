@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "base/prefetch.hpp"
 #include "fabric/querier.hpp"
 #include "fabric/subscriber.hpp"
 
@@ -34,6 +35,12 @@ class Multicast final : private Querier::Listener {
   void on_carrier(PortId port, bool up, LocalTime now);
 
   LocalTime run(LocalTime now) { return now < due_ ? due_ : run_timers(now); }
+  /// Before so many packets are forwarded. It does nothing if they would meet only a small part of the table.
+  void prefetch(std::size_t packets) const {
+    if (4 * packets < entries_.size()) return;
+    for (const auto& entry : entries_) corvane::prefetch(&entry, sizeof entry);
+  }
+
   bool has_news() const { return due_ == kAtOnce; }
 
  private:

@@ -72,7 +72,12 @@ std::optional<wire::Frame> PortBank::open(Bytes frame) const {
   }
   if (tournament_.entrants().empty()) return;
   // The node's crystal is not true time, but is nearer to it than this.
-  if (table_ != nullptr) doubtful_before_ = own_at_ - table_->audio_lifetime() * 63 / 64;
+  if (table_ != nullptr) {
+    doubtful_before_ = own_at_ - table_->audio_lifetime() * 63 / 64;
+    std::size_t frames = 0;
+    for (const PortId port : tournament_.entrants()) frames += inboxes_[port].waiting().size();
+    table_->expect(frames);
+  }
   if (tournament_.entrants().size() == 1) {
     for (const PortId port = tournament_.entrants()[0]; next_in_[port] <= now;) deliver_frame(node, port);
     return;

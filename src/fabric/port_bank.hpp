@@ -40,6 +40,8 @@ class PortBank final : public platform::Ports {
   void forward_streams_by(StreamTable* table) { table_ = table; }
 
   Line& line(PortId port) { return outputs_[port].line(); }
+  void list_lines(PortId port, LineList& lines) const { outputs_[port].list_lines(lines); }
+  TrueTime next_transmission(PortId port) const { return next_out_[port]; }
   Inbox& inbox(PortId port) { return inboxes_[port]; }
   void prefetch() const {
     for (const Inbox& inbox : inboxes_) inbox.prefetch();

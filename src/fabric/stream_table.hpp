@@ -15,6 +15,9 @@ class StreamTable {
   /// has room for all, and returns the end of the list.
   virtual PortId* choose_ports(PortId ingress, Bytes frame, PortId* ports) = 0;
 
+  /// About so many frames are to follow.
+  virtual void expect(std::size_t frames) const = 0;
+
   /// Audio that has waited about this long goes to Node::on_frame(), which may drop it.
   virtual Duration audio_lifetime() const = 0;
 };

@@ -50,6 +50,7 @@ class Switch final : public platform::Node,
   LocalTime run() override;
 
   PortId* choose_ports(PortId ingress, Bytes bytes, PortId* ports) override;
+  void expect(std::size_t frames) const override { multicast_.prefetch(frames); }
   Duration audio_lifetime() const override { return audio_lifetime_; }
 
   /// False if only streams that it knew of have passed since the last run().

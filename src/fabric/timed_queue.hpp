@@ -5,6 +5,7 @@
 #include <memory>
 #include <utility>
 
+#include "base/line_list.hpp"
 #include "evidence/true_time.hpp"
 
 namespace corvane::fabric {
@@ -42,6 +43,9 @@ class TimedQueue {
     head_ = first;
     if (head_ == tail_) head_ = tail_ = slots_.get();
   }
+
+  /// Where the first few items go.
+  void list_lines(LineList& lines) const { lines.add(slots_.get(), 2 * sizeof(Item)); }
 
   bool empty() const { return head_ == tail_; }
   std::size_t size() const { return static_cast<std::size_t>(tail_ - head_); }

@@ -50,6 +50,14 @@ class alignas(64) Transmitter {
   }
   static Burst burst_of_stream(const Frame& frame) { return {wire::stored_size(frame.size()), frame.traffic()}; }
 
+  /// What a frame that need not wait in the buffer touches.
+  void list_lines(LineList& lines) const {
+    lines.add(this, &queue_.counters().bytes);
+    offers_.list_lines(lines);
+    lines.add(&line_, sizeof line_);
+    if (const Inbox* far_end = line_.short_cut()) far_end->list_lines(lines);
+  }
+
   Line& line() { return line_; }
 
   /// For a PTP message that is passed on with no correction, and so must be held up by the model alone. If a real-time
@@ -111,6 +119,11 @@ class alignas(64) Transmitter {
   bool timing_priority_;
   PortId port_;
   Line& line_;
+
+  // By class, with the junk of that class and of all more urgent ones. Junk of a lower class excuses nothing: keeping
+  // it out of the way is what the priorities are for.
+  std::array<TrueTime, Rank::kCount> junk_sent_{};
+
   EgressQueue<Offer, TrueTime> queue_;
   TimedQueue<DepartureStamp>& stamps_;
   FramePool& frames_;
@@ -118,9 +131,6 @@ class alignas(64) Transmitter {
   std::uint64_t went_round_ = 0;
   TrueTime lenient_until_;
 
-  // By class, with the junk of that class and of all more urgent ones. Junk of a lower class excuses nothing: keeping
-  // it out of the way is what the priorities are for.
-  std::array<TrueTime, Rank::kCount> junk_sent_{};
 };
 
 }  // namespace corvane::fabric

@@ -21,6 +21,11 @@ struct RecordHeader {
   std::atomic<std::uint32_t> next_block;
 };
 
+LineStream::Header header_of(TrueTime at, std::size_t length, std::uint32_t next_block) {
+  const std::array words{static_cast<std::uint32_t>(length), next_block};
+  return {static_cast<std::uint64_t>(at.ns), std::bit_cast<std::uint64_t>(words)};
+}
+
 constexpr std::size_t kAlignment = sizeof(RecordHeader);
 constexpr std::size_t kRecordRoom = FrameRing::kBlockBytes - kAlignment;
 
@@ -94,19 +99,45 @@ FrameWriter::FrameWriter(const FrameRing& ring) : ring_(ring), in_use_(ring.coun
 }
 
 void FrameWriter::write(TrueTime at, Bytes head, Bytes body) {
+  if (std::exchange(is_streaming_, false)) [[unlikely]]
+    LineStream::fence();
   copy_bytes(body, copy_bytes(head, begin_record(at, head.size() + body.size())));
   ring_.positions_.written->store(position_, std::memory_order_release);
 }
 
-void FrameWriter::write(std::span<const TimedFrame> frames) {
-  for (const TimedFrame& frame : frames)
-    std::memcpy(begin_record(frame.at, frame.bytes.size()), frame.bytes.data(), frame.bytes.size());
+void FrameWriter::stream(std::span<const TimedFrame> frames) {
+  if (!LineStream::is_supported()) {
+    for (const TimedFrame& frame : frames) write(frame.at, frame.bytes);
+    return;
+  }
+  const auto place = [this] { return ring_.block_at(position_).records.data() + offset_of(position_); };
+  if (!std::exchange(is_streaming_, true)) lines_.move_to(place());
+  for (const TimedFrame& frame : frames) {
+    const std::size_t length = frame.bytes.size();
+    CORVANE_ASSERT(length > 0 && length <= wire::kMaxFrameSize);
+    if (!fits(offset_of(position_), length)) {
+      const std::uint16_t next = choose_block(serial_of(position_) + 1);
+      lines_.append(header_of({}, 0, next), {});
+      lines_.flush();
+      move_to_block(next);
+      LineStream::fence();
+      lines_.move_to(place());
+    }
+    lines_.append(header_of(frame.at, length, 0), frame.bytes);
+    position_ += record_bytes(length);
+  }
+  lines_.flush();
+}
+
+void FrameWriter::publish() {
+  if (is_streaming_) LineStream::fence();
   ring_.positions_.written->store(position_, std::memory_order_release);
 }
 
 void FrameWriter::prefetch(std::size_t bytes) const {
   const std::size_t offset = offset_of(position_);
   prefetch_to_write(ring_.positions_.written);
+  if (is_streaming_) return;
   prefetch_to_write(&ring_.block_at(position_).records[offset], std::min(bytes, kRecordRoom - offset));
 }
 
@@ -126,17 +157,20 @@ void FrameWriter::forecast(Forecast& forecast, std::size_t bytes) const {
 }
 
 void FrameWriter::open_block() {
-  const std::uint64_t serial = serial_of(position_) + 1;
-  const std::uint16_t index = choose_block(serial);
+  const std::uint16_t index = choose_block(serial_of(position_) + 1);
   RecordHeader& end = ring_.block_at(position_).header_at(offset_of(position_));
   end.length.store(0, std::memory_order_relaxed);
   end.next_block.store(index, std::memory_order_relaxed);
+  prefetch_to_write(&ring_.block_at(start_of(0, index)), kReadAhead / 2);
+  move_to_block(index);
+  std::atomic_thread_fence(std::memory_order_release);
+}
+
+void FrameWriter::move_to_block(std::uint16_t index) {
   ring_.block_at(position_).next.store(index, std::memory_order_relaxed);
   in_use_.push_back(index);
-  position_ = start_of(serial, index);
-  prefetch_to_write(&ring_.block_at(position_), kReadAhead / 2);
-  ring_.block_at(position_).serial.store(serial, std::memory_order_relaxed);
-  std::atomic_thread_fence(std::memory_order_release);
+  position_ = start_of(serial_of(position_) + 1, index);
+  ring_.block_at(position_).serial.store(serial_of(position_), std::memory_order_relaxed);
 }
 
 std::uint16_t FrameWriter::choose_block(std::uint64_t serial) {
@@ -197,6 +231,14 @@ std::optional<TimedFrame> FrameReader::take(std::span<std::uint8_t, wire::kMaxFr
   return TimedFrame{Bytes(buffer).first(length), found->at};
 }
 
+void FrameReader::prefetch() {
+  if (position_ >= written_) written_ = ring_.positions_.written->load(std::memory_order_acquire);
+  if (position_ >= written_ || index_of(position_) >= ring_.count_) return;
+  prefetch_to_write(committed_);
+  prefetch_to_read(&ring_.block_at(position_));
+  prefetch_ahead();
+}
+
 // Only what has been written, or the writer would have to take the lines back.
 void FrameReader::prefetch_ahead() {
   const auto fetch = [this](FrameRing::Position from, std::size_t until) {
@@ -205,7 +247,7 @@ void FrameReader::prefetch_ahead() {
     const std::size_t offset = offset_of(from);
     if (offset >= until || index_of(from) >= ring_.count_) return;
     const std::size_t first = offset == 0 ? 0 : offset + kAlignment;
-    prefetch(reinterpret_cast<const std::uint8_t*>(&ring_.block_at(from)) + first, until + kAlignment - first);
+    corvane::prefetch(reinterpret_cast<const std::uint8_t*>(&ring_.block_at(from)) + first, until + kAlignment - first);
     fetched_ = from - offset + until;
   };
   const std::size_t ahead = offset_of(position_) + kReadAhead;

@@ -9,7 +9,9 @@
 
 #include "base/bytes.hpp"
 #include "base/forecast.hpp"
+#include "base/line_list.hpp"
 #include "evidence/true_time.hpp"
+#include "ports/line_stream.hpp"
 #include "wire/ethernet.hpp"
 
 namespace corvane::ports {
@@ -72,8 +74,10 @@ class alignas(64) FrameWriter {
   /// The frame is `head` and then `body`, of 1 to wire::kMaxFrameSize bytes together. Readers see it at once.
   void write(TrueTime at, Bytes head, Bytes body = {});
 
-  /// Readers see them when all are written.
-  void write(std::span<const TimedFrame> frames);
+  /// For a writer of many rings: the same as write() of one or more frames, but past the caches. Readers see them after
+  /// publish(), which waits for all that this thread has streamed, and so is best left until it has written every ring.
+  void stream(std::span<const TimedFrame> frames);
+  void publish();
 
   /// Blocks that were overwritten before every reader had committed them.
   std::uint64_t overwritten() const { return overwritten_; }
@@ -87,13 +91,16 @@ class alignas(64) FrameWriter {
  private:
   std::uint8_t* begin_record(TrueTime at, std::size_t length);
   void open_block();
+  void move_to_block(std::uint16_t index);
   std::uint16_t choose_block(std::uint64_t serial);
 
   FrameRing ring_;
   FrameRing::Position position_ = 0;
+  bool is_streaming_ = false;  ///< the last frame went by stream(), so lines_ is at position_
   boost::circular_buffer<std::uint16_t> in_use_;  ///< oldest first
   std::vector<std::uint16_t> free_;
   std::uint64_t overwritten_ = 0;
+  LineStream lines_;
 };
 
 /// For one thread. Safe in real time. A ring may have a second reader, which sees the same frames.
@@ -110,6 +117,9 @@ class alignas(64) FrameReader {
 
   /// Asks for about so many more bytes of the unread frames. A reader that has other work spreads this over it.
   void prefetch_further(std::size_t bytes);
+
+  /// Asks for the oldest unread frames, some time before they are taken.
+  void prefetch();
 
   /// The time of the oldest unread frame, or never().
   TrueTime next_time();

@@ -93,11 +93,16 @@ void MemoryLink::set_enabled(bool enabled) {
   control_bell_.ring();
 }
 
-void MemoryLink::prefetch_to_send(std::size_t bytes) const {
-  prefetch_to_read(&flags_of(peer_).is_disabled);
-  prefetch_to_read(&flags_of(peer_).alarm);
-  out_.media.prefetch(bytes);
+void MemoryLink::list_lines(LineList& to_receive, LineList& to_send) const {
+  for (LineList* lines : {&to_receive, &to_send}) {
+    lines->add(&own_, &is_enabled_);
+    lines->add(&flags_of(peer_).written, &flags_of(peer_).latency);
+  }
+  for (const FrameReader* reader : {&in_.control, &in_.media, &in_.standby_media}) to_receive.add(reader);
+  to_send.add(&out_.media, sizeof out_.media);
 }
+
+void MemoryLink::prefetch_to_send(std::size_t bytes) const { out_.media.prefetch(bytes); }
 
 void MemoryLink::forecast(Forecast& forecast, std::size_t bytes_in, std::size_t bytes_out) const {
   forecast.will_read(&own_, &is_enabled_);

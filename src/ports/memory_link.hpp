@@ -55,6 +55,9 @@ class MemoryLink {
   bool has_carrier() const;
   void set_enabled(bool enabled);
 
+  /// See Port::list_lines().
+  void list_lines(LineList& to_receive, LineList& to_send) const;
+
   /// Some time before media of about so many bytes is written, and the bell is rung.
   void prefetch_to_send(std::size_t bytes) const;
 

@@ -42,6 +42,18 @@ class MemoryPort : public Port {
     return is_more;
   }
 
+  void list_lines(LineList& to_receive, LineList& to_send) const final {
+    for (LineList* lines : {&to_receive, &to_send}) lines->add(this, &alarm_due_);
+    if (link_) link_->list_lines(to_receive, to_send);
+  }
+
+  void prefetch_frames() final {
+    if (!link_) return;
+    for (FrameReader* reader : readers()) {
+      if (!reader->is_empty()) reader->prefetch();
+    }
+  }
+
   void send(Bytes frame, TrueTime at, platform::StampTag /*tag*/) final {
     if (!has_carrier()) return;
     const std::optional<wire::Datagram> datagram = wire::peek_udp(frame);
@@ -55,7 +67,7 @@ class MemoryPort : public Port {
 
   void send_streams(std::span<const TimedFrame> frames) final {
     if (!has_carrier()) return;
-    link_->out().media.write(frames);
+    link_->out().media.stream(frames);
     has_sent_media_ = true;
   }
 
@@ -63,8 +75,14 @@ class MemoryPort : public Port {
     if (link_) link_->prefetch_to_send(bytes);
   }
 
+  void publish() final {
+    if (!std::exchange(has_sent_media_, false)) return;
+    link_->out().media.publish();
+    link_->media_bell().ring();
+  }
+
   TrueTime flush(TrueTime now) final {
-    if (std::exchange(has_sent_media_, false)) link_->media_bell().ring();
+    publish();
     const TrueTime ring_due = ring_control_bell(now);
     const TrueTime due = std::min(ring_due, take_news(now));
     return link_ ? std::min(due, watch_alarm(now)) : due;
@@ -79,6 +97,7 @@ class MemoryPort : public Port {
     return first;
   }
 
+  bool can_be_read_as_of_the_past() const final { return true; }
   bool has_carrier() const final { return link_ && link_->has_carrier(); }
 
   void set_enabled(bool enabled) final {

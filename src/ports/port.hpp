@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/bytes.hpp"
+#include "base/line_list.hpp"
 #include "evidence/true_time.hpp"
 #include "platform/ports.hpp"
 #include "ports/frame_ring.hpp"
@@ -36,6 +37,12 @@ class Port {
 
   virtual ~Port() = default;
 
+  /// What receive() touches of the port's own state, and what sending streams does. Each includes flush().
+  virtual void list_lines(LineList& /*to_receive*/, LineList& /*to_send*/) const {}
+
+  /// Some time before receive().
+  virtual void prefetch_frames() {}
+
   /// Hands over what has come by `now`: all timing and control first, up to `most` frames, and then as much media.
   /// True if it left some.
   virtual bool receive(TrueTime now, std::size_t most, Receiver& receiver) = 0;
@@ -52,6 +59,9 @@ class Port {
   /// Media of about `bytes` in all is to be sent in this turn, so the port may ask for the memory that it will need.
   virtual void expect(std::size_t /*bytes*/) {}
 
+  /// After the turn's last send(): lets the far end see its media, if that is cheap and need not wait for flush().
+  virtual void publish() {}
+
   /// Sends off what it has gathered, and runs its timers. Returns when it next needs a turn for those.
   virtual TrueTime flush(TrueTime now) = 0;
 
@@ -64,6 +74,9 @@ class Port {
 
   /// A port that is disabled has no carrier, and shows the far end none if it can. It starts enabled.
   virtual void set_enabled(bool enabled) = 0;
+
+  /// True if receive() may be given a `now` that is past, and then leaves the later frames where they are.
+  virtual bool can_be_read_as_of_the_past() const { return false; }
 
   /// False if the time given to send() is the stamp, exactly.
   virtual bool stamps_departures() const { return false; }

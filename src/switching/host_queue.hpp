@@ -26,6 +26,15 @@ class HostQueue {
   TrueTime next_transmission() const { return std::min({due_, line_.next_junk(), line_.next_release()}); }
   void transmit(TrueTime now);
 
+  /// What next_transmission() touches, and what a packet of a stream does.
+  void list_lines(LineList& lines, bool sends) const {
+    lines.add(&line_, sizeof line_);
+    lines.add(this);
+    if (!sends) return;
+    lines.add(this, &to_many_.waiting);
+    queue_.list_lines(lines);
+  }
+
   /// Frames that found the buffer full, or were beyond a limit.
   std::uint64_t dropped() const;
 

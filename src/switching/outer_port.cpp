@@ -44,6 +44,14 @@ OuterPort::OuterPort(ports::Port& port, PortId id, const fabric::PortSpec& spec,
   outbox_.reserve(kUsualBurst);
 }
 
+void OuterPort::list_lines(LineList& to_receive, LineList& to_send) const {
+  for (LineList* lines : {&to_receive, &to_send}) lines->add(this, &intake_);
+  port_.list_lines(to_receive, to_send);
+  if (!host_queue_) return;
+  host_queue_->list_lines(to_receive, !is_quiet(now_));
+  host_queue_->list_lines(to_send, false);
+}
+
 // What a port may not send yet stays in its ring, so a host that sends faster than its line loses only its own frames.
 void OuterPort::receive(TrueTime now, Intake& intake) {
   last_turn_ = std::exchange(now_, now);
@@ -56,8 +64,14 @@ void OuterPort::receive(TrueTime now, Intake& intake) {
 }
 
 void OuterPort::arrived(Bytes bytes, TrueTime at) {
-  fabric::Frame frame = frames_.copy(bytes);
   ++intake_->frames;
+  if (at < intake_->dead_before && frames_.classify(bytes) == wire::Traffic::audio) [[unlikely]] {
+    charged_until_ += least_charge_;
+    intake_->has_media = true;
+    bank_.inbox(id_).count_taken();
+    return bank_.count_discard(id_, platform::Discard::unwanted);
+  }
+  fabric::Frame frame = frames_.copy(bytes);
   if (frame.is_media()) {
     intake_->has_media = true;
     quiet_from_ = now_ + kLongestPause;

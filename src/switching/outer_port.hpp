@@ -10,13 +10,14 @@
 
 namespace corvane::switching {
 
-class OuterPort final : private ports::Port::Receiver {
+class alignas(64) OuterPort final : private ports::Port::Receiver {
  public:
   /// What one turn took in.
   struct Intake {
     std::size_t frames = 0;
     bool has_media = false;
     bool has_left_some = false;
+    TrueTime dead_before;  ///< given: audio that was sent before this is of no use to anyone
     Duration lateness{};  ///< of the oldest frame of media from another switch
   };
 
@@ -24,6 +25,9 @@ class OuterPort final : private ports::Port::Receiver {
   /// time of the first frame in the outbox. The references outlive the port.
   OuterPort(ports::Port& port, PortId id, const fabric::PortSpec& spec, fabric::PortBank& bank,
             fabric::FramePool& frames, std::unique_ptr<HostQueue> host_queue, TrueTime& next_out, TrueTime now);
+
+  /// See ports::Port::list_lines().
+  void list_lines(LineList& to_receive, LineList& to_send) const;
 
   /// Takes what the far end has sent by `now` towards the bank's inbox.
   void receive(TrueTime now, Intake& intake);

@@ -40,7 +40,16 @@ constexpr Duration kLongTick = fabric::kMissedItsMoment / kTurnsBetweenLooks;
 constexpr Duration kLongestStep = 500us;
 constexpr Duration kLongestPlayedInSteps = 200ms;
 
+/// Where its ports allow, a switch also reads a backlog in steps, and its clock is behind meanwhile. What is older than
+/// this, or than half of the latency, is read at once.
+constexpr Duration kLongestLag = 50ms;
+
+/// The memory of a port comes from its host's core while so many ports before it are served.
 constexpr std::size_t kPortsAhead = 2;
+
+/// A queue moves when it grows, and a host may begin to send.
+constexpr std::size_t kTurnsBetweenLists = 2048;
+
 constexpr std::size_t kFramesForEachNote = 128;
 
 std::unique_ptr<platform::Disk> mount(const SwitchPlan& plan, const char* extension) {
@@ -65,6 +74,7 @@ class SwitchGroup::Member final : public Enclosure {
         link_disk_(mount(plan_, ".disk.links")),
         keys_(mount_keys(plan_)),
         ends_(plan_.ports.size()),
+        lines_(ends_.size()),
         next_out_(ends_.size(), TrueTime::never()) {}
 
   Result<> open_ports(ports::Poller& poller, std::vector<ports::Port*>& opened) {
@@ -84,7 +94,7 @@ class SwitchGroup::Member final : public Enclosure {
   void power_up(const MakeHardware& make_hardware, TrueTime now) {
     hardware_ = make_hardware(*this, now);
     bank_ = &hardware_->ports();
-    sending_.reserve(ends_.size());
+    busy_.reserve(ends_.size());
     bank_->reserve(kReservedOnAPort);
     for (PortId id = 0; id < ends_.size(); ++id) {
       if (!ends_[id].port) continue;
@@ -107,16 +117,24 @@ class SwitchGroup::Member final : public Enclosure {
     }
   }
 
-  /// Looks at the quiet ports too if `round` is empty, and otherwise only at that share of them.
-  void take_in(TrueTime now, std::optional<std::uint64_t> round, OuterPort::Intake& intake) {
+  /// Reads what was sent by `now`. Looks at the quiet ports too if `round` is empty, and otherwise only at that share
+  /// of them.
+  void take_in(TrueTime now, TrueTime present, std::optional<std::uint64_t> round, OuterPort::Intake& intake) {
     now_ = now;
     hardware_->begin_turn(now);
     bank_->offer_from({}, now);
+    intake.dead_before = present - switch_->audio_lifetime();
+    busy_.clear();
     for (PortId id = 0; id < ends_.size(); ++id) {
       End& end = ends_[id];
-      end.is_in_turn = !round || end.wanted <= now || (*round + id) % kTurnsBetweenLooks == 0;
-      if (!end.is_in_turn || end.outer == nullptr) continue;
-      end.outer->receive(now, intake);
+      end.is_in_turn = !round || end.wanted <= present || (*round + id) % kTurnsBetweenLooks == 0;
+      if (end.is_in_turn && end.outer != nullptr) busy_.push_back(&end);
+    }
+    for (std::size_t n = 0; n < busy_.size() + 3 * kPortsAhead; ++n) {
+      if (const End* end = busy(n + kPortsAhead)) prefetch(&lines_[id_of(*end)].to_receive, sizeof(LineList));
+      if (const End* end = busy(n)) lines_[id_of(*end)].to_receive.fetch();
+      if (const End* end = busy(n - 2 * kPortsAhead)) end->port->prefetch_frames();
+      if (const End* end = busy(n - 3 * kPortsAhead)) end->outer->receive(now, intake);
       if (intake.frames < kFramesForEachNote) continue;
       intake.frames = 0;
       hardware_->note_reading();
@@ -134,36 +152,38 @@ class SwitchGroup::Member final : public Enclosure {
     do {
       hardware_->deliver(bank_->all(), until);
       if (until == now_ && (switch_->has_news() || hardware_->next_run() <= now_)) hardware_->run();
-      bank_->transmit(bank_->all(), until);
+      transmit(until);
     } while (bank_->next_stamp() <= until);
   }
 
-  /// A port's memory comes from its host's core while those before it are written.
   void hand_over() {
-    sending_.clear();
+    busy_.clear();
     for (PortId id = 0; id < ends_.size(); ++id) {
       if (next_out_[id] > now_) continue;
       ends_[id].is_in_turn = true;
-      sending_.push_back(ends_[id].outer);
+      busy_.push_back(&ends_[id]);
     }
-    for (std::size_t n = 0; n < sending_.size() + kPortsAhead; ++n) {
-      if (n < sending_.size()) sending_[n]->prefetch(now_);
-      if (n >= kPortsAhead) sending_[n - kPortsAhead]->hand_over(now_, *hardware_);
+    for (std::size_t n = 0; n < busy_.size() + kPortsAhead; ++n) {
+      if (const End* end = busy(n)) end->outer->prefetch(now_);
+      if (const End* end = busy(n - kPortsAhead)) end->outer->hand_over(now_, *hardware_);
     }
+    for (const End* end : busy_) end->port->publish();
   }
 
-  void flush() {
+  void flush(TrueTime present) {
+    if (const std::size_t due = ++turns_ % std::max<std::size_t>(kTurnsBetweenLists, ends_.size()); due < ends_.size())
+      list_lines(static_cast<PortId>(due));
     flush_due_ = TrueTime::never();
     for (PortId id = 0; id < ends_.size(); ++id) {
       End& end = ends_[id];
       flush_due_ = std::min(flush_due_, next_out_[id]);
       if (!end.is_in_turn) continue;
       if (end.outer != nullptr) {
-        const TrueTime due = end.outer->flush(now_);
+        const TrueTime due = end.outer->flush(present);
         flush_due_ = std::min(flush_due_, due);
         end.wanted = end.outer->is_quiet(now_) ? due : now_;
       }
-      follow_carrier(id, now_);
+      follow_carrier(id, present);
     }
   }
 
@@ -185,6 +205,7 @@ class SwitchGroup::Member final : public Enclosure {
     }
   }
 
+  Duration audio_lifetime() const { return switch_->audio_lifetime(); }
   Hardware& hardware() { return *hardware_; }
 
   const SwitchPlan& plan() const override { return plan_; }
@@ -217,6 +238,33 @@ class SwitchGroup::Member final : public Enclosure {
     TrueTime may_rise_at;
   };
 
+  struct alignas(kCacheLineBytes) Lines {
+    LineList to_receive;
+    LineList to_send;
+  };
+
+  const End* busy(std::size_t n) const { return n < busy_.size() ? busy_[n] : nullptr; }
+
+  PortId id_of(const End& end) const { return static_cast<PortId>(&end - ends_.data()); }
+
+  void transmit(TrueTime until) {
+    busy_.clear();
+    for (PortId id = 0; id < ends_.size(); ++id) {
+      if (bank_->next_transmission(id) <= until) busy_.push_back(&ends_[id]);
+    }
+    for (std::size_t n = 0; n < busy_.size() + kPortsAhead; ++n) {
+      if (const End* end = busy(n + kPortsAhead)) prefetch(&lines_[id_of(*end)].to_send, sizeof(LineList));
+      if (const End* end = busy(n)) lines_[id_of(*end)].to_send.fetch();
+      if (const End* end = busy(n - kPortsAhead)) bank_->transmit({id_of(*end), static_cast<PortId>(id_of(*end) + 1)}, until);
+    }
+  }
+
+  void list_lines(PortId id) {
+    Lines& lines = lines_[id] = {};
+    bank_->list_lines(id, lines.to_send);
+    if (ends_[id].outer != nullptr) ends_[id].outer->list_lines(lines.to_receive, lines.to_send);
+  }
+
   void lead(PortId id, fabric::Inbox& far_end) {
     ends_[id].inbox = &far_end;
     bank_->line(id).lead_to(far_end);
@@ -240,6 +288,7 @@ class SwitchGroup::Member final : public Enclosure {
     end.has_carrier = is_up;
     if (end.port && !is_up) end.may_rise_at = now + kShortestLossOfCarrier;
     bank_->set_carrier(id, is_up);
+    list_lines(id);
     if (end.port) spdlog::info("{}: {} is {}", plan_.name, plan_.ports[id].name, is_up ? "up" : "down");
   }
 
@@ -250,8 +299,10 @@ class SwitchGroup::Member final : public Enclosure {
   std::unique_ptr<platform::Disk> link_disk_;
   std::unique_ptr<control::KeyStore> keys_;
   std::vector<End> ends_;
+  std::vector<Lines> lines_;
+  std::size_t turns_ = 0;
   std::vector<TrueTime> next_out_;  ///< of each outer port's outbox
-  std::vector<OuterPort*> sending_;  ///< in this turn
+  std::vector<const End*> busy_;  ///< in this part of the turn
   std::unique_ptr<Hardware> hardware_;
   fabric::PortBank* bank_ = nullptr;
   const nodes::Switch* switch_ = nullptr;
@@ -276,26 +327,38 @@ Result<std::unique_ptr<SwitchGroup>> SwitchGroup::open(std::vector<SwitchPlan> p
     member.power_up(make_hardware, now);
   }
   for (std::size_t position = 0; position < members.size(); ++position) members[position]->connect(members, position);
+  group->can_lag_ = std::ranges::all_of(group->outer_ports_, &ports::Port::can_be_read_as_of_the_past);
   return group;
 }
 
-SwitchGroup::Turn SwitchGroup::turn(TrueTime now, TrueTime due) {
+// If each process on a packet's way took in its whole backlog before it sent any on, their delays would add up.
+TrueTime SwitchGroup::end_of_next_step(TrueTime present, TrueTime due) const {
+  const Duration lag = present - last_turn_;
+  if (!can_lag_ || last_turn_ >= streams_flow_until_ || lag <= 2 * kLongestStep || present - due <= kLongestStep) return present;
+  const Duration longest_lag = std::min(members_.front()->audio_lifetime() / 2, kLongestLag);
+  return std::max(last_turn_ + std::max(kLongestStep, lag / 8), present - longest_lag);
+}
+
+SwitchGroup::Turn SwitchGroup::turn(TrueTime present, TrueTime due) {
+  const TrueTime now = end_of_next_step(present, due);
   OuterPort::Intake intake;
   const bool takes_turns = now < streams_flow_until_ && now - last_turn_ < kLongTick;
   const auto round = takes_turns ? std::optional(++rounds_) : std::nullopt;
-  for (const auto& member : members_) member->take_in(now, round, intake);
+  for (const auto& member : members_) member->take_in(now, present, round, intake);
   if (intake.has_media) streams_flow_until_ = now + kStreamsFlowFor;
-  if (const Duration lateness = std::max(now - due, intake.lateness); lateness > kStall) {
+  if (const Duration lateness = std::max(present - due, intake.lateness); lateness > kStall) {
     for (const auto& member : members_)
-      member->hardware().ports().allow_for_stall(now + std::min(lateness, kLongestCatchUp));
+      member->hardware().ports().allow_for_stall(present + std::min(lateness, kLongestCatchUp));
   }
   TrueTime played = std::max(std::exchange(last_turn_, now), now - kLongestPlayedInSteps);
   while (intake.has_media && now - played > 2 * kLongestStep) forward(played += kLongestStep);
   forward(now);
+  // To wake a host's control is a system call, which no media need wait for.
+  for (const auto& member : members_) member->flush(present);
 
   TrueTime next = intake.has_left_some ? now : TrueTime::never();
   for (const auto& member : members_) next = std::min(next, member->next_turn());
-  return {next, intake.has_media};
+  return {next, intake.has_media, now < present ? std::optional(now) : std::nullopt};
 }
 
 void SwitchGroup::forward(TrueTime until) {
@@ -303,7 +366,6 @@ void SwitchGroup::forward(TrueTime until) {
   for (const auto& member : members_) {
     member->forward_down(until);
     member->hand_over();
-    if (until == last_turn_) member->flush();
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "switching/hardware.hpp"
@@ -25,6 +26,7 @@ class SwitchGroup {
   struct Turn {
     TrueTime next;  ///< when another is wanted, if nothing more comes
     bool had_media = false;
+    std::optional<TrueTime> stopped_at;  ///< in a backlog. The next turn is wanted at once, and was due then
   };
 
   /// Opens every port and disk. The poller outlives the group.
@@ -32,8 +34,8 @@ class SwitchGroup {
                                                    ports::Poller& poller, TrueTime now);
   ~SwitchGroup();
 
-  /// Plays every queue up to `now`, each frame as of its own time. `due` is when this turn should have begun.
-  Turn turn(TrueTime now, TrueTime due);
+  /// Plays every queue up to `present`, or only the oldest part of a backlog, each frame as of its own time. `due` is when this turn should have begun.
+  Turn turn(TrueTime present, TrueTime due);
 
   /// After the last turn.
   void finish(TrueTime now);
@@ -46,11 +48,13 @@ class SwitchGroup {
 
   SwitchGroup();
 
+  TrueTime end_of_next_step(TrueTime present, TrueTime due) const;
   void forward(TrueTime until);
 
   fabric::FramePool frames_;                      ///< first, since all else holds frames
   std::vector<std::unique_ptr<Member>> members_;  ///< each after the switch above it
   std::vector<ports::Port*> outer_ports_;
+  bool can_lag_ = false;  ///< all its ports can be read as of the past
   TrueTime last_turn_;
   TrueTime streams_flow_until_;
   std::uint64_t rounds_ = 0;

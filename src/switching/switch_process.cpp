@@ -2,8 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "base/log.hpp"
 #include "native/host_clock.hpp"
+#include "os/huge_heap.hpp"
 #include "os/scheduling.hpp"
 #include "ports/waiter.hpp"
 #include "switching/switch_group.hpp"
@@ -53,6 +56,14 @@ class TroubleLog {
 
 }  // namespace
 
+void prepare_heap(std::span<const SwitchPlan> plans) {
+  constexpr std::size_t kPortsOnAHugePage = 30;
+  constexpr std::size_t kHugePagesOfFrames = 4;
+  std::size_t ports = 0;
+  for (const SwitchPlan& plan : plans) ports += plan.ports.size();
+  if (ports >= kPortsOnAHugePage) os::move_heap_to_huge_pages(kHugePagesOfFrames + ports / kPortsOnAHugePage);
+}
+
 Result<> run_switches(std::vector<SwitchPlan> plans, const Options& options, const std::function<bool()>& stop) {
   // The threads of the log and the disks must not inherit a real-time priority.
   if (const int priority = os::real_time_priority(); priority > 0) os::set_real_time_priority(priority);
@@ -75,6 +86,12 @@ Result<> run_switches(std::vector<SwitchPlan> plans, const Options& options, con
     const SwitchGroup::Turn turn = group.turn(now, due);
     log.note_turn(group, now, now - due);
     if (turn.had_media) waiter.note_media(now);
+    if (turn.stopped_at) {
+      due = *turn.stopped_at;
+      std::this_thread::yield();  // another switch may share the core
+      poller.wait(0ns);
+      continue;
+    }
     if (now >= choice_due) {
       choice_due = now + kBetweenChoicesOfTick;
       waiter.set_tick(tick = shortened_tick(options.tick, group.outer_ports()));

@@ -11,6 +11,9 @@ struct Options {
   bool is_tick_on_trunks = false;  ///< see shortened_tick()
 };
 
+/// Puts what many ports need on huge pages, since each turn visits them all. The process must have one thread.
+void prepare_heap(std::span<const SwitchPlan> plans);
+
 /// Runs on this thread until `stop`, which is asked after each turn.
 Result<> run_switches(std::vector<SwitchPlan> plans, const Options& options, const std::function<bool()>& stop);
 

@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <deque>
 #include <thread>
 
 #include "base/key_value.hpp"
@@ -29,6 +30,13 @@ struct Ring {
 
   void write(std::int64_t count) {
     for (; count > 0; --count, ++written) writer.write({written}, frame_numbered(written));
+  }
+
+  void stream(std::int64_t count) {
+    std::deque<Blob> bytes;
+    std::vector<TimedFrame> frames;
+    for (; count > 0; --count, ++written) frames.push_back({bytes.emplace_back(frame_numbered(written)), {written}});
+    writer.stream(frames);
   }
 
   std::size_t resident_bytes() const {
@@ -73,6 +81,38 @@ TEST(FrameRing, CarriesEveryFrameInOrderWhateverTheBatches) {
     ASSERT_TRUE(ring.first.is_empty());
   }
   EXPECT_EQ(ring.first.overruns() + ring.writer.overwritten(), 0u);
+}
+
+TEST(FrameRing, StreamedFramesMayBeMixedWithOthersAndAreSeenOncePublished) {
+  Ring ring(64);
+  Random random(1);
+  for (int batch = 0; batch < 5000; ++batch) {
+    const std::int64_t first = ring.written;
+    ring.stream(static_cast<std::int64_t>(1 + random.next() % 12));
+    ASSERT_TRUE(ring.first.is_empty() || !LineStream::is_supported());
+    batch % 3 == 0 ? ring.write(1) : ring.writer.publish();
+    ASSERT_EQ(drain(ring.first), from_to(first, ring.written));
+  }
+  EXPECT_EQ(ring.first.overruns() + ring.writer.overwritten(), 0u);
+}
+
+TEST(FrameRing, AStreamedFrameOfAnyLengthArrivesWholeAndLeavesNoByteOfAnotherRings) {
+  for (std::size_t length = 1; length <= 300; ++length) {
+    Ring ring(2);
+    Ring other(2);
+    Blob frame(length);
+    std::ranges::generate(frame, [n = 0]() mutable { return static_cast<std::uint8_t>(n++ % 199); });
+    const Blob secret(1000, 0xfe);
+    wire::FrameBuffer buffer;
+    for (int n = 0; n < 5; ++n) {
+      other.writer.stream(std::array{TimedFrame{secret, {1}}});
+      ring.writer.stream(std::array{TimedFrame{frame, {1}}});
+      ring.writer.publish();
+      ASSERT_TRUE(std::ranges::equal(ring.first.take(buffer, {1}).value().bytes, frame)) << length;
+    }
+    const Bytes all = ring.memory.bytes();
+    ASSERT_TRUE(std::search_n(all.begin(), all.end(), 2, 0xfe) == all.end());
+  }
 }
 
 TEST(FrameRing, JoinsAHeadAndABody) {
@@ -140,7 +180,8 @@ TEST(FrameRing, NoFrameIsTornOrRepeatedWhileTheWriterLapsTheReader) {
   constexpr std::int64_t kFrames = 200'000;
   std::atomic<bool> is_done = false;
   std::jthread writer([&] {
-    ring.write(kFrames);
+    ring.write(kFrames / 2);
+    for (; ring.written < kFrames; ring.writer.publish()) ring.stream(4);
     is_done = true;
   });
   std::int64_t last = -1;

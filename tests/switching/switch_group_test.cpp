@@ -80,6 +80,7 @@ class FakePort final : public ports::Port {
   }
   TrueTime flush(TrueTime /*now*/) override { return TrueTime::never(); }
   TrueTime prepare_to_sleep() override { return TrueTime::never(); }
+  bool can_be_read_as_of_the_past() const override { return true; }
   bool has_carrier() const override { return is_plugged_in; }
   void set_enabled(bool /*enabled*/) override {}
   std::uint64_t losses() const override { return 0; }
@@ -153,9 +154,9 @@ class Switches : public testing::Test {
   }
 
   void turn_after(Duration pause) {
-    const TrueTime due = now_ + kTick;
+    std::optional<TrueTime> due = now_ + kTick;
     now_ += pause;
-    group_->turn(now_, due);
+    while (due) due = group_->turn(now_, *due).stopped_at;
   }
   void run_for(Duration span) {
     for (const TrueTime end = now_ + span; now_ < end;) turn_after(kTick);
@@ -228,6 +229,28 @@ TEST_F(Switches, AfterAStallEachFrameIsPlayedAsOfItsOwnTime) {
   ASSERT_EQ(heard.size(), 2000);
   EXPECT_EQ(heard.back().first_bit - heard.front().first_bit, 1999 * 12us);
   EXPECT_EQ(group_->totals().went_round, 0);
+}
+
+TEST_F(Switches, TheOldestOfABacklogIsSentOnBeforeTheRestIsRead) {
+  join("amp", "camera");
+  for (int n = 0; n < 500; ++n) host("camera").write(packet("camera", wire::Traffic::video), now_ + n * 12us);
+  run_for(1ms);
+  const std::size_t taken = host("camera").taken;
+  const std::size_t heard = host("amp").heard.size();
+  EXPECT_TRUE(group_->turn(now_ + 5ms, now_ + kTick).stopped_at);
+  EXPECT_LT(host("camera").taken - taken, 60);
+  EXPECT_GT(host("amp").heard.size() - heard, 40);
+}
+
+TEST_F(Switches, AfterALongStallOnlyTheAudioThatCanStillBePlayedIsSentOn) {
+  join("amp", "box");
+  const TrueTime began = now_;
+  for (int n = 0; n < 501; ++n) host("box").write(packet("box"), began + n * 1ms);
+  run_for(1ms);
+  host("amp").heard.clear();
+  turn_after(499'500us);
+  ASSERT_EQ(host("amp").heard.size(), 10);
+  EXPECT_LT(abs(host("amp").heard.front().first_bit - began - 491ms), 20us);
 }
 
 TEST_F(Switches, TheBacklogOfAStalledSwitchAboveGoesRoundTheQueueAndIsCounted) {
