@@ -66,8 +66,7 @@ class Host final : fabric::IgmpPorts {
  private:
   void send_igmp(PortId /*port*/, wire::Ipv4 destination, Bytes message) override {
     wire::FrameBuffer buffer;
-    plug_.link()->out().control.write(now_,
-                                      wire::build_igmp_frame(buffer, plug_.address(), destination, message));
+    plug_.link()->out().control.write(now_, wire::build_igmp_frame(buffer, plug_.address(), destination, message));
   }
 
   ports::Plug plug_;

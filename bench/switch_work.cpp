@@ -91,7 +91,8 @@ void play(const show::Show& show, Duration length, Duration tick, int process_co
         if ((hosts_due / kTurn + node) % 8 == 0) hosts[node].read(kStart + hosts_due, counts ? counted : warming_up);
       }
     }
-    for (Process& process : processes) counts ? void(spent += process.counted_turn(kStart + at)) : process.turn(kStart + at);
+    for (Process& process : processes)
+      counts ? void(spent += process.counted_turn(kStart + at)) : process.turn(kStart + at);
   }
   fmt::print("{} processes: {:.2f} cores. {} sent and {} delivered, of {} owed. Digest {:016x}\n", processes.size(),
              seconds(spent) / seconds(length), counted.sent, counted.delivered, counted.owed, counted.digest);

@@ -29,7 +29,8 @@ class LineList {
 
   void fetch() const {
 #pragma GCC unroll 4
-    for (const std::uintptr_t line : std::span(lines_).first(count_)) prefetch_to_read(std::bit_cast<const void*>(line));
+    for (const std::uintptr_t line : std::span(lines_).first(count_))
+      prefetch_to_read(std::bit_cast<const void*>(line));
   }
 
  private:

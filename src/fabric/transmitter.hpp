@@ -130,7 +130,6 @@ class alignas(64) Transmitter {
   std::uint64_t no_carrier_ = 0;
   std::uint64_t went_round_ = 0;
   TrueTime lenient_until_;
-
 };
 
 }  // namespace corvane::fabric

@@ -96,7 +96,7 @@ class alignas(64) FrameWriter {
 
   FrameRing ring_;
   FrameRing::Position position_ = 0;
-  bool is_streaming_ = false;  ///< the last frame went by stream(), so lines_ is at position_
+  bool is_streaming_ = false;                     ///< the last frame went by stream(), so lines_ is at position_
   boost::circular_buffer<std::uint16_t> in_use_;  ///< oldest first
   std::vector<std::uint16_t> free_;
   std::uint64_t overwritten_ = 0;

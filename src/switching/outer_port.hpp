@@ -18,7 +18,7 @@ class alignas(64) OuterPort final : private ports::Port::Receiver {
     bool has_media = false;
     bool has_left_some = false;
     TrueTime dead_before;  ///< given: audio that was sent before this is of no use to anyone
-    Duration lateness{};  ///< of the oldest frame of media from another switch
+    Duration lateness{};   ///< of the oldest frame of media from another switch
   };
 
   /// A host on a memory link has a `host_queue`, whose line leads to the bank. `next_out` is kept at the

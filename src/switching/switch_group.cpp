@@ -98,8 +98,8 @@ class SwitchGroup::Member final : public Enclosure {
     bank_->reserve(kReservedOnAPort);
     for (PortId id = 0; id < ends_.size(); ++id) {
       if (!ends_[id].port) continue;
-      ends_[id].outer =
-          &outer_.emplace_back(*ends_[id].port, id, plan_.ports[id].spec, *bank_, frames_, host_queue(id), next_out_[id], now);
+      ends_[id].outer = &outer_.emplace_back(*ends_[id].port, id, plan_.ports[id].spec, *bank_, frames_, host_queue(id),
+                                             next_out_[id], now);
       lead(id, ends_[id].outer->outbox());
     }
     auto node = std::make_unique<nodes::Switch>(plan_.config, hardware_->platform(), *bank_);
@@ -255,7 +255,8 @@ class SwitchGroup::Member final : public Enclosure {
     for (std::size_t n = 0; n < busy_.size() + kPortsAhead; ++n) {
       if (const End* end = busy(n + kPortsAhead)) prefetch(&lines_[id_of(*end)].to_send, sizeof(LineList));
       if (const End* end = busy(n)) lines_[id_of(*end)].to_send.fetch();
-      if (const End* end = busy(n - kPortsAhead)) bank_->transmit({id_of(*end), static_cast<PortId>(id_of(*end) + 1)}, until);
+      if (const End* end = busy(n - kPortsAhead))
+        bank_->transmit({id_of(*end), static_cast<PortId>(id_of(*end) + 1)}, until);
     }
   }
 
@@ -302,7 +303,7 @@ class SwitchGroup::Member final : public Enclosure {
   std::vector<Lines> lines_;
   std::size_t turns_ = 0;
   std::vector<TrueTime> next_out_;  ///< of each outer port's outbox
-  std::vector<const End*> busy_;  ///< in this part of the turn
+  std::vector<const End*> busy_;    ///< in this part of the turn
   std::unique_ptr<Hardware> hardware_;
   fabric::PortBank* bank_ = nullptr;
   const nodes::Switch* switch_ = nullptr;
@@ -334,7 +335,8 @@ Result<std::unique_ptr<SwitchGroup>> SwitchGroup::open(std::vector<SwitchPlan> p
 // If each process on a packet's way took in its whole backlog before it sent any on, their delays would add up.
 TrueTime SwitchGroup::end_of_next_step(TrueTime present, TrueTime due) const {
   const Duration lag = present - last_turn_;
-  if (!can_lag_ || last_turn_ >= streams_flow_until_ || lag <= 2 * kLongestStep || present - due <= kLongestStep) return present;
+  if (!can_lag_ || last_turn_ >= streams_flow_until_ || lag <= 2 * kLongestStep || present - due <= kLongestStep)
+    return present;
   const Duration longest_lag = std::min(members_.front()->audio_lifetime() / 2, kLongestLag);
   return std::max(last_turn_ + std::max(kLongestStep, lag / 8), present - longest_lag);
 }

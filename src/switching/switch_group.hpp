@@ -34,7 +34,8 @@ class SwitchGroup {
                                                    ports::Poller& poller, TrueTime now);
   ~SwitchGroup();
 
-  /// Plays every queue up to `present`, or only the oldest part of a backlog, each frame as of its own time. `due` is when this turn should have begun.
+  /// Plays every queue up to `present`, or only the oldest part of a backlog, each frame as of its own time. `due` is
+  /// when this turn should have begun.
   Turn turn(TrueTime present, TrueTime due);
 
   /// After the last turn.
