@@ -38,6 +38,25 @@ std::vector<Trunk> trunks_of(const show::Show& show) {
   return trunks;
 }
 
+/// A process costs its wake-ups, so small parts of one network share, though no trunk joins them. Both lists are by
+/// each group's top switch.
+void pool_small_groups(const show::Show& show, const std::set<NodeId>& alone, std::vector<SwitchGroup>& groups,
+                       std::vector<double>& loads) {
+  std::vector<NodeId> pools;
+  for (const NodeId top : all_switches(show)) {
+    if (groups[top].empty() || alone.contains(top)) continue;
+    const auto pool = std::ranges::find_if(pools, [&](NodeId it) {
+      return show.nodes[it].network == show.nodes[top].network && loads[it] + loads[top] <= kMostFramesPerSecond / 2;
+    });
+    if (pool == pools.end()) {
+      pools.push_back(top);
+      continue;
+    }
+    loads[*pool] += loads[top];
+    std::ranges::copy(std::exchange(groups[top], {}), std::back_inserter(groups[*pool]));
+  }
+}
+
 }  // namespace
 
 std::vector<double> frames_per_second(const show::Show& show) {
@@ -101,6 +120,7 @@ std::vector<SwitchGroup> group_switches(const show::Show& show, const std::set<N
       top_of[node] = top;
     }
   }
+  pool_small_groups(show, alone, groups, loads);
   std::erase(groups, SwitchGroup{});
   std::ranges::sort(groups);
   return groups;
