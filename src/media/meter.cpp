@@ -67,7 +67,9 @@ Eight eight_at(const std::uint8_t* first, std::size_t step) {
   std::size_t first = first_channel * kSampleBytes;
   for (auto& peak : peaks) {
     const int most = peak_of(content, first, frame_bytes);
-    if (most > peak.load(kRelaxed)) peak.store(static_cast<std::uint16_t>(most), kRelaxed);
+    for (std::uint16_t known = peak.load(kRelaxed); most > known;) {
+      if (peak.compare_exchange_weak(known, static_cast<std::uint16_t>(most), kRelaxed)) break;
+    }
     first += kSampleBytes;
   }
 }

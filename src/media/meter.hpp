@@ -26,7 +26,7 @@ struct Reading {
   Thumbnail picture;
 };
 
-/// The engine measures, and control takes the readings.
+/// Either lane measures, and control takes the readings.
 class Meter {
  public:
   explicit Meter(const Route& route);

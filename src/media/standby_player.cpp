@@ -97,7 +97,21 @@ bool StandbyPlayer::play(Subscription& subscription, Packet packet) {
     for (const StandbyPlan::Entry& entry : joined.grouped_routes) play_route(subscription, entry, packet);
   }
   for (const StandbyPlan::Entry& entry : joined.other_routes) play_route(subscription, entry, packet);
+  if (packet.has_played && outputs_.is_metered()) {
+    measure(subscription.packetiser.cadence(), joined.grouped_routes, packet);
+    measure(subscription.packetiser.cadence(), joined.other_routes, packet);
+  }
   return packet.has_played;
+}
+
+// The first lane passes over a packet that has been played.
+void StandbyPlayer::measure(const Cadence& cadence, std::span<const StandbyPlan::Entry> routes, const Packet& packet) {
+  for (const StandbyPlan::Entry& entry : routes) {
+    PatchedRoute& route = *entry.route;
+    const Block block = block_of(cadence, route.route, route.latency, packet);
+    const bool has_begun = block.stamp >= std::max(entry.added->stamp.get(), route.in_table_from.get());
+    if (has_begun && (!entry.removed || block.stamp < entry.removed->stamp.get())) route.meter.measure(block);
+  }
 }
 
 /// True if either lane has played the packet on all of the stream's grouped routes, or if it is too late for them all.

@@ -48,6 +48,7 @@ class StandbyPlayer {
    public:
     virtual ~Outputs() = default;
     virtual HandOver play(Block block) = 0;
+    virtual bool is_metered() const = 0;
   };
 
   StandbyPlayer(const Shared<std::uint64_t>& patches_posted, Outputs& outputs)
@@ -87,6 +88,7 @@ class StandbyPlayer {
   bool play(Subscription& subscription, Packet packet);
   bool play_group(Subscription& subscription, const StandbyPlan::Groups& groups, Packet& packet);
   void play_route(Subscription& subscription, const StandbyPlan::Entry& entry, Packet& packet);
+  static void measure(const Cadence& cadence, std::span<const StandbyPlan::Entry> routes, const Packet& packet);
   bool is_in_time(const Cadence& cadence, Duration latency, const Packet& packet) const;
   static Block block_of(const Cadence& cadence, const Route& route, Duration latency, const Packet& packet);
   bool is_genuine(Subscription& subscription, Packet& packet);

@@ -47,8 +47,8 @@ void MediaEngine::publish() {
 }
 
 StandbyEngine& MediaEngine::add_standby(platform::MediaPlatform& platform) {
-  standby_ =
-      std::make_unique<StandbyEngine>(platform, player_.patches_posted(), player_.hold(), batch_, mutes_when_unlocked_);
+  const StandbyEngine::Modes modes{mutes_when_unlocked_, meters_outputs_, meters_inputs_};
+  standby_ = std::make_unique<StandbyEngine>(platform, player_.patches_posted(), player_.hold(), batch_, modes);
   standby_->set_latency(receiver_.latency());
   receiver_.add_standby(standby_->player());
   return *standby_;
@@ -79,7 +79,7 @@ void MediaEngine::set_senders(const std::vector<Sending>& described) {
     if (each.feed) feeds.push_back(each.feed);
     if (audio) input_meters_[stream.uid] = running->meter;
     senders.push_back(senders_by_ssrc_[ssrc] = running);
-    if (standby_) standbys.emplace_back(Running{each, running->progress}).sending.sender.pass_over(0, 0);
+    if (standby_) standbys.emplace_back(Running{each, running->progress, running->meter}).sending.sender.pass_over(0, 0);
   }
   steps_.add([this, senders = std::move(senders), feeds]() mutable {
     senders_.swap(senders);

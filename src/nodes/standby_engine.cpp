@@ -19,11 +19,18 @@ constexpr Duration kLongestInterval = 6ms;
 
 }  // namespace
 
+/// The shortest of its own and its receivers'.
+Duration StandbyEngine::latency() const {
+  if (streams_.get().empty()) return latency_.get();
+  return std::min(latency_.get(), streams_.get().front().sending.sender.latencies().shortest);
+}
+
 /// At 4 ms, a packet and the skew window leave 1 ms: this interval, and kOverdue.
-Duration StandbyEngine::interval() const {
-  Duration latency = latency_.get();
-  if (!streams_.get().empty()) latency = std::min(latency, streams_.get().front().sending.sender.latencies().shortest);
-  return std::clamp<Duration>(latency / 5, kOverdue, kLongestInterval);
+Duration StandbyEngine::interval() const { return std::clamp<Duration>(latency() / 5, kOverdue, kLongestInterval); }
+
+/// With a first lane that has yet to send a packet. One that is only a little late would send it too.
+Duration StandbyEngine::patience() const {
+  return std::clamp<Duration>((latency() - 10ms) / 32, kOverdue, kLongestInterval);
 }
 
 void StandbyEngine::on_datagram(Leg leg, const wire::Datagram& datagram, LocalTime arrived) {
@@ -56,13 +63,13 @@ LocalTime StandbyEngine::run() {
   return clock.local_now() + (is_first_lane_busy ? std::max(interval() / 2, kOverdue) : interval());
 }
 
-/// How long ago the first lane last had to send the stream, beyond kOverdue.
+/// How long ago the first lane last had to send the stream, beyond patience().
 Duration StandbyEngine::first_lanes_wait(const Sending& sending, ShowTime now) const {
   if (grid_.exists() && goes_on_grid(sending, grid_, platform_.converters().capture_delay(sending.sender.stream()))) {
-    const LocalTime overdue = player_.clock().local_now() - kOverdue;
+    const LocalTime overdue = player_.clock().local_now() - patience();
     return overdue - grid_.last_until(overdue);
   }
-  return goes_each_millisecond(sending.sender) ? Duration{(now - kOverdue).ns} % 1ms : 0ns;
+  return goes_each_millisecond(sending.sender) ? Duration{(now - patience()).ns} % 1ms : 0ns;
 }
 
 // A backlog goes at twice its own speed at most, so that a long stall of both lanes ends in no burst.
@@ -71,7 +78,7 @@ void StandbyEngine::send_overdue(const Stream& stream, ShowTime now) {
   const media::Cadence& cadence = sender.packetiser().cadence();
   media::Renumbering renumbering = player_.clock().renumbering();
   const ShowTime overdue =
-      now + cadence.head_start(renumbering.total) - kOverdue - first_lanes_wait(stream.sending, now);
+      now + cadence.head_start(renumbering.total) - patience() - first_lanes_wait(stream.sending, now);
   media::PacketNumber packet = stream.progress->next.get();
   if (packet == 0 || cadence.send_time(packet) > overdue) return;
   if (!platform_.converters().has_source(sender.stream())) return;
@@ -83,8 +90,9 @@ void StandbyEngine::send_overdue(const Stream& stream, ShowTime now) {
   }
   const ShowTime until = std::min(overdue - platform_.converters().capture_delay(sender.stream()),
                                   cadence.send_time(packet) + 2 * std::max<Duration>(interval(), 1ms));
+  media::Meter* meter = modes_.meters_inputs.get() ? stream.meter.get() : nullptr;
   while (cadence.send_time(packet) <= until) {
-    if (!batch_.send(stream.sending, packet, renumbering) &&
+    if (!batch_.send(stream.sending, packet, renumbering, meter) &&
         (stream.sending.feed || !platform_.converters().has_lost_capture()))
       return;
     has_covered_ = true;
@@ -96,7 +104,7 @@ void StandbyEngine::send_overdue(const Stream& stream, ShowTime now) {
 media::HandOver StandbyEngine::play(media::Block block) {
   const media::MediaClock& clock = player_.clock();
   // Only the first lane mutes the outputs.
-  if (clock.is_unlocked() && mutes_when_unlocked_.get()) return media::HandOver::muted;
+  if (clock.is_unlocked() && modes_.mutes_when_unlocked.get()) return media::HandOver::muted;
   block.unlocked = clock.is_unlocked() || clock.is_off_course();
   return platform_.converters().play(block) ? media::HandOver::played : media::HandOver::too_late;
 }

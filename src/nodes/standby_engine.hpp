@@ -13,16 +13,22 @@ class StandbyEngine final : public platform::MediaTask, private media::StandbyPl
   struct Stream {
     Sending sending;
     SendProgress progress;
-    std::shared_ptr<media::Meter> meter{};  ///< of audio, in the first lane
+    std::shared_ptr<media::Meter> meter{};  ///< of audio
+  };
+
+  /// Control's switches, which both lanes obey.
+  struct Modes {
+    const Relaxed<bool>& mutes_when_unlocked;
+    const Relaxed<bool>& meters_outputs;
+    const Relaxed<bool>& meters_inputs;
   };
 
   StandbyEngine(platform::MediaPlatform& platform, const Shared<std::uint64_t>& patches_posted,
-                const media::ChangeHold& hold, const SendBatch& first_lanes_batch,
-                const Relaxed<bool>& mutes_when_unlocked)
+                const media::ChangeHold& hold, const SendBatch& first_lanes_batch, Modes modes)
       : platform_(platform),
         hold_(hold),
         first_lane_sent_(first_lanes_batch.last_full()),
-        mutes_when_unlocked_(mutes_when_unlocked),
+        modes_(modes),
         player_(patches_posted, *this) {}
 
   void begin_turn(LocalTime now) override { player_.move_to(now); }
@@ -44,15 +50,18 @@ class StandbyEngine final : public platform::MediaTask, private media::StandbyPl
 
  private:
   media::HandOver play(media::Block block) override;
+  bool is_metered() const override { return modes_.meters_outputs.get(); }
   void send_overdue(const Stream& stream, ShowTime now);
   Duration first_lanes_wait(const Sending& sending, ShowTime now) const;
+  Duration latency() const;
   Duration interval() const;
+  Duration patience() const;
 
   platform::MediaPlatform& platform_;
   SendBatch batch_{platform_, media::FeedInput::Lane::standby};
   const media::ChangeHold& hold_;
   const Relaxed<ShowTime>& first_lane_sent_;
-  const Relaxed<bool>& mutes_when_unlocked_;
+  Modes modes_;
   Relaxed<Duration> latency_;
   Relaxed<std::uint64_t> takeovers_;
   bool has_covered_ = false;  ///< in this turn

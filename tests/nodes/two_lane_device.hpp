@@ -32,6 +32,7 @@ class TwoLaneDevice final : media::ReceiverActions {
   LocalTime now() const { return kNoon + kTick * ticks_.load(std::memory_order_relaxed); }
   media::SampleTime sample() const { return media::sample_at(ShowTime{now().ns}); }
   void tick() { ticks_.fetch_add(1, std::memory_order_relaxed); }
+  MediaEngine& engine() { return engine_; }
   std::uint64_t takeovers() const { return engine_.standby()->takeovers(); }
 
   /// As on a memory port: the first lane sleeps, and the standby takes only what that has left when it is overdue.

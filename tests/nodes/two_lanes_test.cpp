@@ -204,6 +204,30 @@ TEST(AStandby, LeavesPacketsToARestingFirstLaneAndLooksAfterEverySecondRest) {
   EXPECT_EQ(schedule.next_look(kNoon + 3ms, 800us), kNoon + 3800us);
 }
 
+TEST(AStandby, MetersWhatItPlaysAndSends) {
+  for (const bool is_scattered : {false, true}) {
+    TwoLaneDevice device(1);
+    device.is_scattered = is_scattered;
+    device.engine().meter_outputs(true);
+    device.engine().meter_inputs(true);
+    std::vector<media::Reading> outputs;
+    std::vector<control::InputReading> inputs;
+    for (const std::size_t lane : {0, 1}) {
+      for (int tick = 0; tick < 1000; ++tick, device.tick()) {
+        device.run_control(device.patches.empty() ? std::optional<Duration>(5ms) : std::nullopt, false);
+        device.run_lane(lane);
+      }
+      outputs.clear();
+      inputs.clear();
+      device.engine().receiver().take_readings(outputs, false);
+      device.engine().take_input_readings(inputs);
+      ASSERT_EQ(outputs.size(), device.patches.front().routes.size()) << lane;
+      EXPECT_GT(outputs.front().peaks.front(), 0) << lane;
+      EXPECT_EQ(inputs.size(), 1) << lane;
+    }
+  }
+}
+
 TEST(AStandby, SendsThePacketsThatFollowOneWhoseCaptureWasLost) {
   struct Card final : QuietPlatform, media::ReceiverActions {
     bool capture(const media::Stream& /*stream*/, media::PacketNumber packet, MutableBytes /*content*/) override {
