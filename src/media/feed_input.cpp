@@ -119,6 +119,7 @@ void FeedInput::keep(Leg leg, const Packet& packet, const FeedReplays::Packet& n
   if (is_kept) {
     replays_.note_kept(leg, numbers);
     kept.place.set({tracker_.run(), numbers.timestamp});
+    kept.numbers.set(std::uint64_t{packet.sequence} << 32 | packet.timestamp);
     kept.frames.set(numbering_.is_exact() ? packet.frames : kNoLength);
     buffer_.write(kept.place.get(), packet.payload);
   }
@@ -129,6 +130,10 @@ void FeedInput::take_as_standby(Leg leg, const wire::Datagram& datagram) {
   const std::optional<Packet> packet = open(leg, datagram);
   const Kept& kept = kept_[port_of(leg)];
   if (!packet || kept.source.get() != key_of(packet->source) || packet->frames != kept.frames.get()) return;
+  // Whether a timestamp that does not fit the sequence number is a pause or a mistake is for the first lane to say.
+  const std::uint64_t numbers = kept.numbers.get();
+  const auto packets = static_cast<std::uint16_t>(packet->sequence - (numbers >> 32));
+  if (packet->timestamp - static_cast<std::uint32_t>(numbers) != packets * packet->frames) return;
   const FeedBuffer::Place last = kept.place.get();
   const std::uint32_t ahead = packet->timestamp - last.timestamp;
   if (ahead <= samples_in(FeedBuffer::kMostEarly)) buffer_.write(last + ahead, packet->payload);

@@ -82,6 +82,7 @@ class FeedInput {
     Shared<std::uint64_t> source;
     Relaxed<FeedBuffer::Place> place;
     Relaxed<std::size_t> frames;
+    Relaxed<std::uint64_t> numbers;  ///< the sequence number above the timestamp
   };
 
   std::optional<Packet> open(Leg leg, const wire::Datagram& datagram) const;

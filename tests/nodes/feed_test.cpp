@@ -87,6 +87,23 @@ TEST(AFeed, GoesOnFromTheSecondLaneWhileTheFirstStalls) {
   expect_clean(bench);
 }
 
+TEST(AFeed, NeverSoundsAMisstampedPacketThatTheSecondLaneReadsFirst) {
+  FeedBench bench;
+  bench.run_for(2s);
+  for (int time = 0; time < 5; ++time) {
+    bench.is_first_lane_stalled = true;
+    bench.run_for(1ms);
+    bench.far.first_timestamp += 4800;
+    bench.run_for(1ms);
+    bench.far.first_timestamp -= 4800;
+    bench.run_for(2ms);
+    bench.is_first_lane_stalled = false;
+    bench.run_for(600ms);
+  }
+  EXPECT_LT(bench.missing, 50);
+  EXPECT_LT(bench.worst_click, 0.01);
+}
+
 TEST(AFeed, FromAnotherShowGoesOnThroughAJumpOfThatShowsTime) {
   FeedBench bench;
   for (const auto renumbering : {0ms, 3ms, -400ms, 3'600'000ms}) {
