@@ -79,7 +79,8 @@ void MediaEngine::set_senders(const std::vector<Sending>& described) {
     if (each.feed) feeds.push_back(each.feed);
     if (audio) input_meters_[stream.uid] = running->meter;
     senders.push_back(senders_by_ssrc_[ssrc] = running);
-    if (standby_) standbys.emplace_back(Running{each, running->progress, running->meter}).sending.sender.pass_over(0, 0);
+    if (standby_)
+      standbys.emplace_back(Running{each, running->progress, running->meter}).sending.sender.pass_over(0, 0);
   }
   steps_.add([this, senders = std::move(senders), feeds]() mutable {
     senders_.swap(senders);
