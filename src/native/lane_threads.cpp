@@ -1,5 +1,6 @@
 #include "native/lane_threads.hpp"
 
+#include <latch>
 #include <thread>
 
 #include "os/scheduling.hpp"
@@ -36,9 +37,12 @@ void run_lanes(std::span<const std::unique_ptr<MediaLane>> lanes,
                const std::function<void(const StopCheck&)>& run_control, Probe* probe, const StopCheck& stop) {
   std::atomic<bool> has_control_turned = false;
   std::atomic<bool> has_control_ended = false;
+  // Once control has show time, packets are owed. So it waits until the first lane has its priority and its core.
+  std::latch lane_is_ready(1);
   std::jthread control([&, priority = os::real_time_priority()](const std::stop_token& ending) {
     pthread_setname_np(pthread_self(), "control");
     os::set_real_time_priority(priority - 1);
+    lane_is_ready.wait();
     run_control([&] {
       has_control_turned = true;
       return ending.stop_requested();
@@ -56,6 +60,7 @@ void run_lanes(std::span<const std::unique_ptr<MediaLane>> lanes,
   os::wake_promptly();
   os::forgo_restartable_sequences();
   if (probe != nullptr) probe->place_thread(1);
+  lane_is_ready.count_down();
   MediaLane& first = *lanes.front();
   // `stop` feeds the service's watchdog, so it is asked only while both threads are running.
   while (!(has_control_turned && has_control_turned.exchange(false) && stop())) first.serve();
