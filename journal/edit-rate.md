@@ -96,3 +96,9 @@ To send waiting edits first would have needed no format, but would have left the
 - The `late` nights 580000691 and 720001745 now pass, and left the list. Why was not traced, so it may be chance.
 - An `older` disk loses a random number of its records, and a device now writes fewer. So two tests drew other tables. One then had no wrong route to catch, and now has one whichever table returns. The other had a stream's name written in.
 - The probe of blocking calls now lets a controller wait for its own long work. It does not see the calls of that thread.
+
+## Later, at 30 ms
+
+On a quiet host, with a second lane at every latency, one run at 200 edits a second had a p50 of 24.5 ms, a p99 of 59.7 and no gap. Flat out it made 940 a second, with no gap.
+One on a host with a load of 40 to 120 had 64.5 and 254 ms and no gap, and then 533 a second with 804 packets of gaps. No answer was wrong.
+At 30 ms a device looks for messages every 25 ms, which is half of the typical edit. [Waking it for each](cheap-recalls.md#a-recall) would make a recall dearer.
