@@ -31,23 +31,29 @@ std::string TokenLedger::screen(const std::string& text) {
   // Another controller may share a copy.
   read();
   std::string screened;
-  std::set<Access::Digest> written;
+  Lines lines;
+  auto& [written, stale] = lines;
   bool is_accident = text.find_first_not_of(" \t\r\n") == std::string::npos;
   for (const TokenLine& line : token_lines(text)) {
     const bool is_revoked = line.holder && states_[line.holder->token] == kRevoked;
     if (is_revoked) {
       spdlog::warn("--tokens: the token of {} was revoked; delete its line, and make a new one",
                    line.holder->caller.name);
+      stale.insert(line.holder->token);
     } else if (line.holder) {
       states_[line.holder->token] = granted_;
       written.insert(line.holder->token);
     }
-    is_accident |= is_revoked || !line.mistake.empty();
+    is_accident |= !line.mistake.empty();
     screened += (is_revoked ? "" : line.text) + "\n";
   }
+  // An old file lacks the later tokens by accident. What is then deleted from it is meant to go.
+  const bool is_edit_of_last = std::ranges::includes(last_.stale, stale);
   for (auto& [token, state] : states_) {
-    if (!is_accident && state == granted_ && !written.contains(token)) state = kRevoked;
+    const bool is_meant = stale.empty() || (is_edit_of_last && last_.written.contains(token));
+    if (!is_accident && is_meant && state == granted_ && !written.contains(token)) state = kRevoked;
   }
+  if (!is_accident) last_ = std::move(lines);
   write();
   return screened;
 }

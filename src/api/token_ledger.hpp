@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,17 +18,23 @@ class TokenLedger {
   TokenLedger(const std::filesystem::path& file, std::vector<std::filesystem::path> copies);
 
   /// Takes the present `text` of the tokens file, and gives it back with the lines of revoked tokens blank.
-  /// A token that it has lost is revoked, unless it shows an accident: it is blank, or has a mistake or a revoked
-  /// token. Mending such a file must help.
+  /// A token that it has lost is revoked, unless it shows an accident: it is blank, or has a mistake or has gained a
+  /// revoked token. Mending such a file must help.
   std::string screen(const std::string& text);
 
  private:
+  struct Lines {
+    std::set<Access::Digest> written;
+    std::set<Access::Digest> stale;  ///< that were revoked before
+  };
+
   void read();
   void write() const;
 
   std::vector<std::filesystem::path> copies_;
   std::string granted_;                           ///< the state of a token that this file gave, and not another
   std::map<Access::Digest, std::string> states_;  ///< of each token that a file has had
+  Lines last_;
 };
 
 }  // namespace corvane::api

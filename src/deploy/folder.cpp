@@ -255,9 +255,11 @@ Result<> keep_secrets(const fs::path& out, Deployment& deployment) {
   const auto keep = [](const fs::path& file, const std::string& fresh) {
     return fs::exists(file) ? Result<>() : os::write_secret_file(file, fresh);
   };
+  // A file with nothing in it would pass for an accident.
+  const std::string first_tokens = fmt::format("operator crew {:02x}\n# To revoke a token for good, delete its line.\n",
+                                         fmt::join(os::random_key(), ""));
   return keep(out / kKeys, os::text_of(new_show_keys()))
-      .and_then(
-          [&] { return keep(out / kTokens, fmt::format("operator crew {:02x}\n", fmt::join(os::random_key(), ""))); })
+      .and_then([&] { return keep(out / kTokens, first_tokens); })
       .and_then([&] { return os::read_key_file(out / kKeys); })
       .and_then([&](control::Keyring keys) {
         deployment.keys = std::move(keys);

@@ -68,6 +68,16 @@ TEST_F(Ledger, AFileWithAMistakeRevokesNothingUntilItIsMended) {
   EXPECT_EQ(start_with("anna ben"), "anna");
 }
 
+TEST_F(Ledger, ATokenThatIsDeletedFromAnOldFileIsRevoked) {
+  start_with("anna ben carl");
+  start_with("anna carl dora");
+  TokenLedger running(file, copies);
+  const std::string anna_and_ben = "operator anna anna-0123456789abcdef\noperator ben ben-0123456789abcdef\n";
+  running.screen(anna_and_ben + "operator carl carl-0123456789abcdef\n");
+  running.screen(anna_and_ben);
+  EXPECT_EQ(start_with("anna ben carl dora"), "anna dora");
+}
+
 TEST_F(Ledger, AFileThatIsKnownToBeOldRevokesNoLaterToken) {
   start_with("anna ben");
   start_with("anna cy");
