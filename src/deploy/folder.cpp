@@ -257,7 +257,7 @@ Result<> keep_secrets(const fs::path& out, Deployment& deployment) {
   };
   // A file with nothing in it would pass for an accident.
   const std::string first_tokens = fmt::format("operator crew {:02x}\n# To revoke a token for good, delete its line.\n",
-                                         fmt::join(os::random_key(), ""));
+                                               fmt::join(os::random_key(), ""));
   return keep(out / kKeys, os::text_of(new_show_keys()))
       .and_then([&] { return keep(out / kTokens, first_tokens); })
       .and_then([&] { return os::read_key_file(out / kKeys); })
