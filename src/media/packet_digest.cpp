@@ -51,9 +51,15 @@ HWY_INLINE std::uint64_t total_of(Sums sums) { return hn::GetLane(hn::SumOfLanes
 
 /// Of a block or more. The last block overlaps the one before, and so needs no padding.
 HWY_INLINE std::uint64_t sum_of(const std::uint8_t* block, std::size_t bytes, const std::uint32_t* key) {
+  constexpr std::size_t kBlockWords = kBlockBytes / sizeof *key;
   const std::uint8_t* const last = block + bytes - kBlockBytes;
   Sums sums = products(last, key);
-  for (; block < last; block += kBlockBytes) sums = sums + products(block, key += kBlockBytes / sizeof *key);
+  for (key += kBlockWords; block + 3 * kBlockBytes < last; block += 4 * kBlockBytes, key += 4 * kBlockWords) {
+#pragma GCC unroll 4
+    for (std::size_t each = 0; each < 4; ++each)
+      sums = sums + products(block + each * kBlockBytes, key + each * kBlockWords);
+  }
+  for (; block < last; block += kBlockBytes, key += kBlockWords) sums = sums + products(block, key);
   return total_of(sums);
 }
 

@@ -159,15 +159,15 @@ void hash_lanes(const std::uint8_t* key, std::span<const Bytes> some, std::uint6
   for (std::size_t lane = 0; lane < some.size(); ++lane) digests[lane] = __builtin_bswap64(found[lane]);
 }
 
-/// A vector takes as long as its longest message, so the longer half of two vectors' messages go together.
+/// A vector takes as long as its longest message, so those that are longer than most go first, and together.
 void hash_by_length(const std::uint8_t* key, std::span<const Bytes> messages, std::uint64_t* digests) {
+  std::size_t total = 0;
+  for (const Bytes message : messages) total += message.size();
   std::array<std::size_t, 2 * kLanes> places;
   std::array<Bytes, 2 * kLanes> sorted;
-  for (std::size_t each = 0; each < messages.size(); ++each) {
-    std::size_t place = 0;
-    for (std::size_t rival = 0; rival < messages.size(); ++rival)
-      place += messages[rival].size() + (rival < each ? 1 : 0) > messages[each].size() ? 1 : 0;
-    sorted[places[each] = place] = messages[each];
+  for (std::size_t each = 0, front = 0, back = messages.size(); each < messages.size(); ++each) {
+    places[each] = messages[each].size() * messages.size() > total ? front++ : --back;
+    sorted[places[each]] = messages[each];
   }
   std::array<std::uint64_t, 2 * kLanes> found;
   hash_lanes(key, std::span(sorted).first(kLanes), found.data());
