@@ -105,7 +105,7 @@ switched off or added. No bad night was run with this build.
 | Not built | Might save | Why not |
 |---|---|---|
 | Senders that wake every 2 to 4 ms | 1.3 cores at 30 ms | Another maker's receiver may have a shorter latency than any in the show |
-| A short way for the second copy of a packet | 0.3 | It would be a second set of checks |
+| A short way for the second copy of a packet | 0.3 | It would be a second set of checks. [Since built](cheap-packets.md) |
 | One copy of a frame for many receivers | 0.5, in the prototype | Each receiver still needs its own time of arrival |
 | Control that sleeps through PTP for 125 ms | 0.2 | It slows an election |
 | A build guided by profiles | perhaps 2; not tried | It doubles the build |

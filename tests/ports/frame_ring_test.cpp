@@ -58,6 +58,7 @@ std::vector<std::int64_t> drain(FrameReader& reader, TrueTime until = TrueTime::
   std::vector<std::int64_t> numbers;
   wire::FrameBuffer buffer;
   while (const auto frame = reader.take(buffer, until)) {
+    if (frame->at.ns % 3 == 0) reader.prefetch_further(5 * frame->bytes.size());
     EXPECT_TRUE(std::ranges::equal(frame->bytes, frame_numbered(frame->at.ns))) << frame->at.ns;
     numbers.push_back(frame->at.ns);
   }

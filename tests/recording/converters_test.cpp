@@ -110,6 +110,43 @@ TEST_P(AnyConverter, NoticesAnotherStreamAndAnyOtherPacket) {
   }
 }
 
+/// Counts the blocks whose content is looked at.
+struct CountingRack final : KnownContent, WordClock, evidence::Sink {
+  void render(StreamId /*stream*/, const media::Format& /*format*/, PacketNumber /*packet*/,
+              media::SampleTime /*stamp*/, MutableBytes content) const override {
+    ++rendered;
+    std::ranges::fill(content, 0);
+  }
+  Tick tick() override { return {{}, now}; }
+  void write(const evidence::Record& record) override {
+    outcomes.push_back(get<evidence::Played>(record.fact).outcome);
+  }
+
+  ShowTime now;
+  mutable int rendered = 0;
+  std::vector<Outcome> outcomes;
+};
+
+TEST(ALaneThatIsBehind, LooksAtTheContentOfOnlyItsFirstLateBlock) {
+  const media::Route route{.stream = stream_of(0, media::AudioFormat{})};
+  const evidence::StreamNumbers numbers(show_of(route.stream.format));
+  CountingRack rack;
+  Converters converters(numbers, &rack, rack, rack);
+  const Content silence(std::size_t{48} * get<media::AudioFormat>(route.stream.format).channels * media::kSampleBytes);
+  const auto play = [&](Duration fires) {
+    const media::SampleTime fire = media::sample_at(kStart + fires);
+    return converters.play({route, fire.n / 48, fire, fire, silence});
+  };
+  rack.now = kStart + 100ms;
+  for (Duration fires = 1ms; fires <= 100ms; fires += 1ms) EXPECT_FALSE(play(fires));
+  EXPECT_EQ(rack.rendered, 1);
+  EXPECT_THAT(rack.outcomes, testing::Each(Outcome::late));
+
+  rack.now = kStart;
+  EXPECT_TRUE(play(50ms)) << "the clock was set back";
+  EXPECT_EQ(rack.outcomes.back(), Outcome::intact);
+}
+
 TEST(TestSignal, ShowsAShiftOfOneSampleButAcceptsPartOfAPacketInItsPlace) {
   Rack rack(media::audio_format(2));
   const Content content = *rack.capture(0, 5);
