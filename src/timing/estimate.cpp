@@ -37,6 +37,11 @@ double Uncertainty::distance_at(LocalTime time, double drift_ppb) const {
   return distance(time - as_of) + drift(time - as_of, drift_ppb) + steering(*this, time - as_of);
 }
 
+double Uncertainty::rate_distance_at(LocalTime time, double drift_ppb) const {
+  const double age = seconds(std::max(time - as_of, Duration{}) + kUnnoticed);
+  return kDeviations * std::sqrt(rate_variance) + (drift_ppb + (steered ? kSteeringPpb : 0)) * age;
+}
+
 double Estimate::rival_margin(LocalTime time, Duration grace) const {
   // A successor drops what it inherited early only when that is within kAdoptedNs, and so may its own successor.
   if (time - confirmed_at > kHoldoverWarrant + grace) return kUnknownNs;

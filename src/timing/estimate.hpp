@@ -25,6 +25,9 @@ struct Uncertainty {
 
   /// From the leader's time, whatever heat has done since, at up to `drift_ppb` a second.
   double distance_at(LocalTime time, double drift_ppb) const;
+
+  /// The same for its rate, in ppb.
+  double rate_distance_at(LocalTime time, double drift_ppb) const;
 };
 
 /// What heat can do in `age`, given that it may have begun a little before a servo could notice.

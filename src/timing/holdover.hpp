@@ -25,7 +25,7 @@ class Holdover {
     }
     if (const std::optional<Estimate> kept = better_than(estimate, now)) return kept->timeline;
     if (is_good(estimate) && estimate.uncertainty.surprise <= kAdoptedNs) good_ = estimate;
-    return estimate.timeline;
+    return knows_rate_better(estimate, now) ? estimate.timeline.slewed(now, good_->timeline.rate) : estimate.timeline;
   }
 
   /// The last good estimate, if it is still better than `estimate`.
@@ -53,6 +53,16 @@ class Holdover {
   }
 
  private:
+  /// A new link's first exchange gives an offset and no rate. The next mends that, but a stall can put it off for
+  /// seconds.
+  bool knows_rate_better(const Estimate& offer, LocalTime now) const {
+    if (!good_ || is_good(offer)) return false;
+    const double held = good_->uncertainty.distance_at(now, drift_ppb_);
+    const double offered = offer.uncertainty.distance_at(now, drift_ppb_);
+    return std::abs(apart(*good_, offer, now)) <= held + offered &&
+           good_->uncertainty.rate_distance_at(now, drift_ppb_) < offer.uncertainty.rate_distance_at(now, 0);
+  }
+
   double drift_ppb_;
   std::optional<Estimate> good_;
   std::optional<Estimate> best_;
