@@ -55,7 +55,7 @@ void EvidenceKeeper::write(const evidence::Record& record) {
 }
 
 void EvidenceKeeper::name_stream(StreamId key, std::string_view name) {
-  const std::scoped_lock lock(mutex_);
+  const std::scoped_lock lock(names_mutex_);
   names_[key] = name;
 }
 
@@ -93,6 +93,9 @@ void EvidenceKeeper::write_until(const std::stop_token& stop) {
     {
       const std::scoped_lock lock(mutex_);
       records.swap(waiting_);
+    }
+    {
+      const std::scoped_lock lock(names_mutex_);
       names.swap(names_);
     }
     log_.name_streams(names);

@@ -7,6 +7,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/inheriting_mutex.hpp"
 #include "evidence/condenser.hpp"
 #include "evidence/rotating_log.hpp"
 
@@ -52,7 +53,9 @@ class EvidenceKeeper final : public evidence::Sink {
   std::mutex mutex_;
   std::condition_variable_any has_waiting_;
   std::vector<evidence::Record> waiting_;  ///< for the disk, under `mutex_`
-  evidence::StreamNames names_;            ///< likewise
+
+  InheritingMutex names_mutex_;  ///< control takes it
+  evidence::StreamNames names_;
 
   evidence::RotatingLog log_;
   std::jthread writer_;

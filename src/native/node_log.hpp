@@ -13,6 +13,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/inheriting_mutex.hpp"
 #include "evidence/packet_runs.hpp"
 #include "evidence/precedence_filter.hpp"
 #include "evidence/record_merger.hpp"
@@ -114,7 +115,7 @@ class NodeLog final : private evidence::Sink {
   evidence::PrecedenceFilter pairs_;
   FiredTally fired_;
   TrueTime told_until_;
-  std::mutex names_mutex_;
+  InheritingMutex names_mutex_;
   std::map<StreamId, std::string> names_;
   std::jthread thread_;
 };

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "migration/convert.hpp"
+#include "os/free_heap.hpp"
 #include "platform/disk_log.hpp"
 #include "show/disk_state.hpp"
 
@@ -15,6 +16,9 @@ namespace {
 
 /// Some thirty versions of a rack's table. A festival has 600 such files.
 constexpr std::size_t kSlack = 64 * 1024;
+
+/// For each byte of the file: the file itself, its rows, and their copies on the way out.
+constexpr std::size_t kHeapToCompact = 6;
 
 constexpr Duration kOpenRetry = 1s;
 
@@ -212,6 +216,7 @@ void FileDisk::serve() {
     turn_ = Turn::answered;
     turn_.notify_all();
     if (wake_) wake_();
+    give_back_free_heap(std::exchange(heap_to_give_back_, 0));
   }
 }
 
@@ -219,7 +224,10 @@ Result<> FileDisk::append(const Blob& record) {
   if (Result<> writable = is_read_only_ ? open_for_writing() : Result<>(); !writable) return writable;
   if (Result<> rewritten = has_old_format_ ? compact() : Result<>(); !rewritten) return rewritten;
   // Failing to compact costs only room.
-  if (platform::wants_compacting(size_, compacted_size_, kSlack) && !compact()) compacted_size_ = size_;
+  if (platform::wants_compacting(size_, compacted_size_, kSlack)) {
+    heap_to_give_back_ = kHeapToCompact * size_;
+    if (!compact()) compacted_size_ = size_;
+  }
   // A copy that a failed write left beyond this record would be replayed after it.
   if (write_failed_ && ftruncate(file_.number(), static_cast<off_t>(size_)) != 0) return refused("cut it short");
   Result<> done = write_synced(file_, record, size_);

@@ -42,6 +42,7 @@ class FileDisk final : public platform::Disk {
   std::filesystem::path path_;
   Descriptor file_;
   std::size_t size_ = 0;  ///< of the sound records
+  std::size_t heap_to_give_back_ = 0;
   std::size_t compacted_size_ = 0;
   bool tries_again_ = true;  ///< it is not open, and may yet open
   bool is_read_only_ = false;

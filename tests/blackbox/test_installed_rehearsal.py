@@ -174,6 +174,9 @@ def test_the_lock_of_a_frozen_device_lapses_in_its_records(tmp_path):
     run.assert_holds("status")
     while_frozen = [each[2:4] for each in records(run, "array", "status") if 4.1 < int(each[0]) / SECOND < 6.5]
     assert while_frozen == [["unlocked", "no-source"]]
+    # Its clock ran on, as under a starved control thread, and the evidence of that is whole.
+    read_at = [int(each[0]) / SECOND for each in records(run, "array", "clock") if 3 < int(each[0]) / SECOND < 8]
+    assert max(later - earlier for earlier, later in zip(read_at, read_at[1:])) < 0.51
 
 
 def test_an_applied_file_keeps_the_latency_of_the_rehearsal(tmp_path):

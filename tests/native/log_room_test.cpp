@@ -3,6 +3,7 @@
 #include <latch>
 
 #include "native/node_log.hpp"
+#include "native/thread_records.hpp"
 
 namespace corvane::native {
 namespace {
@@ -40,6 +41,47 @@ TEST(NodeLog, HoldsALatencysRecordsAfterTheLatencyIsRaised) {
     sink.may_go_on.count_down();
   }
   EXPECT_EQ(records, 1 + kBacklog);
+}
+
+TEST(NodeLog, KeepsAllOfTwentySecondsOfStallsThatItSleepsThrough) {
+  constexpr std::int64_t kPackets = 20'000;
+  constexpr media::OutputId kOutputs = 64;
+  struct Counting final : StallingSink {
+    Counting(std::size_t& count, std::int64_t& sum) : StallingSink(count), samples(sum) {}
+    void write(const evidence::Record& record) override {
+      if (const auto* played = std::get_if<evidence::Played>(&record.fact)) samples += played->samples;
+      StallingSink::write(record);
+    }
+    std::int64_t& samples;
+  };
+  show::Show show;
+  show.latency = 30ms;
+  show.nodes.emplace_back().outputs = kOutputs;
+  std::size_t records = 0;
+  std::int64_t samples = 0;
+  {
+    std::vector<std::unique_ptr<evidence::Sink>> sinks;
+    auto& sink = static_cast<Counting&>(*sinks.emplace_back(std::make_unique<Counting>(records, samples)));
+    NodeLog log(show, 0, 2, std::move(sinks));
+    ThreadRecords lane(1, log, nullptr);
+    lane.write({TrueTime{1}, evidence::Renumbered{}});
+    sink.has_stalled.wait();
+    // The lane runs once in 100 ms, so most of its packets are late.
+    for (std::int64_t packet = 0; packet < kPackets; ++packet) {
+      const TrueTime turn = TrueTime{} + (packet / 100 + 1) * 100ms;
+      const Duration ready = turn - (TrueTime{} + packet * 1ms);
+      const auto outcome = ready < show.latency ? evidence::Outcome::intact : evidence::Outcome::late;
+      for (media::OutputId output = 0; output < kOutputs; ++output) {
+        const media::SampleTime stamp{48 * packet};
+        lane.write({turn, evidence::Played{
+                              .output = output, .outcome = outcome, .samples = 48, .stamp = stamp, .fire = stamp, .ready = ready}});
+      }
+      if (packet % 100 == 99) lane.mark_progress(turn);
+    }
+    sink.may_go_on.count_down();
+  }
+  EXPECT_EQ(samples, 48 * kPackets * kOutputs);
+  EXPECT_LT(records, kPackets * kOutputs / 40);
 }
 
 /// A lane that goes on writing, at half the speed at which this sink takes records.

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 #include <linux/capability.h>
+#include <malloc.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -53,6 +55,35 @@ class RealDisk : public testing::Test {
   std::filesystem::path path = folder.path() / "disks" / "rack.disk";
   DiskEvent last;
 };
+
+std::size_t private_kib() {
+  std::ifstream status("/proc/self/smaps_rollup");
+  std::size_t kib = 0;
+  for (std::string word; status >> word && !(word == "Anonymous:" && status >> kib);) {
+  }
+  return kib;
+}
+
+TEST_F(RealDisk, TakesMemoryForItsLoadOnlyWhileItCompacts) {
+  // As a node has them.
+  mallopt(M_TRIM_THRESHOLD, -1);
+  mallopt(M_MMAP_MAX, 0);
+  prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+  const std::size_t before = private_kib();
+  std::uintmax_t size = 0;
+  {
+    FileDisk disk(path);
+    await(disk);
+    for (int round = 0; round < 100; ++round) {
+      Transaction rows;
+      for (int row = 0; row < 100; ++row) rows[fmt::format("receipt/{}/{}", round % 40, row)] = Blob(100);
+      disk.commit(std::move(rows), {});
+      await(disk);
+    }
+    size = file_size(path);
+  }
+  EXPECT_LT(private_kib(), before + size / 1024) << "compacting takes several times the file";
+}
 
 TEST_F(RealDisk, WakesItsNodeOnceItsAnswerIsThere) {
   std::atomic<bool> is_woken = false;

@@ -188,6 +188,20 @@ TEST(AFixedAsymmetry, IsBlamedOnOneLegWhenTheOtherIsTooShortToHideIt) {
   EXPECT_EQ(status_at(run, "far-1", 14s).source, port_of(Leg::blue));
 }
 
+TEST(AStalledClock, KeepsItsOldRateThroughTheFirstExchangeOfANewLink) {
+  for (int ms = 50; ms <= 230; ms += 30) {
+    const Rehearsal run(silenced(load_show("shows/club.toml")), fmt::format(R"(
+      duration = "25s"
+      event = [
+        {{ at = "5s", do = "cut", link = "field-blue.up", traffic = "timing" }},
+        {{ at = "5s", for = "15s", do = "power-off", node = "core-red" }},
+        {{ at = "{}ms", for = "4s", do = "freeze", node = "field-sub-2" }},
+      ])",
+                                                                            20'000 + ms));
+    EXPECT_LT(spread(run, {"field-sub-2", "gm-main"}, 24s), 5us) << ms;
+  }
+}
+
 TEST(Heat, AtTheDeclaredRateNeverTakesAClockBeyondItsBound) {
   const Rehearsal run(kTwoRooms, R"(
     duration = "60s"
