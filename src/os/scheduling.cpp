@@ -33,6 +33,9 @@ namespace {
 constexpr std::size_t kSpareHeapBytes = 256 * 1024;
 constexpr std::size_t kSpareStackBytes = 64 * 1024;
 
+/// The C library gives each thread but the first a heap that begins so, and most of which is room to grow.
+constexpr std::uintptr_t kThreadHeapAlignment = 64 << 20;
+
 [[gnu::noinline]] void touch_stack() {
   std::uint8_t stack[kSpareStackBytes];
   explicit_bzero(stack, sizeof stack);
@@ -150,7 +153,8 @@ void touch_all_memory(Stacks stacks) {
     char access[5] = {};
     if (std::sscanf(line.c_str(), "%lx-%lx %4s", &start, &end, access) != 3) continue;
     if (access[0] != 'r' && std::cmp_equal(end - start, getpagesize())) guard_end = end;
-    if (access[0] != 'r' || (stacks == Stacks::own && start == guard_end)) continue;
+    const bool is_another_threads = start == guard_end || start % kThreadHeapAlignment == 0;
+    if (access[0] != 'r' || (stacks == Stacks::own && is_another_threads)) continue;
     const bool code = access[2] == 'x';
     const bool data = access[1] == 'w' && line.find('/') == std::string::npos;
     if (!code && !data) continue;
