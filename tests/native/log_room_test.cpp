@@ -73,8 +73,10 @@ TEST(NodeLog, KeepsAllOfTwentySecondsOfStallsThatItSleepsThrough) {
       const auto outcome = ready < show.latency ? evidence::Outcome::intact : evidence::Outcome::late;
       for (media::OutputId output = 0; output < kOutputs; ++output) {
         const media::SampleTime stamp{48 * packet};
-        lane.write({turn, evidence::Played{
-                              .output = output, .outcome = outcome, .samples = 48, .stamp = stamp, .fire = stamp, .ready = ready}});
+        lane.write(
+            {turn,
+             evidence::Played{
+                 .output = output, .outcome = outcome, .samples = 48, .stamp = stamp, .fire = stamp, .ready = ready}});
       }
       if (packet % 100 == 99) lane.mark_progress(turn);
     }
