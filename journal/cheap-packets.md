@@ -51,7 +51,7 @@ By *turns* at two latencies, an amplifier's turn is 15 µs, the kernel's 10, and
 | One digest covers the headers and the content, with Highway's multiplication | About as many instructions as the content's alone took. Unrolling it: from 282 to 243 at a desk |
 | A run of packets that came on both legs is settled in a loop of its own | from 131 instructions a frame to 52 |
 | The test signal is compared in place | from 149 instructions a frame to 107, besides a `memcmp`, and up to 23 lines of stack |
-| A sender writes headers and payload straight to the ring, and sums the headers as it makes them | one copy fewer of each frame, and 24 lines of stack. About 130 instructions of a frame's 700; **no time shown** |
+| A sender writes headers and payload straight to the ring, and sums the headers as it makes them | one copy fewer of each frame, and 24 lines of stack. About 150 instructions of a frame's 800; **no time shown** |
 | Long packets are hashed together; batches of 8 frames in place of 16; a shorter forecast of the player and the source filter | about 100 lines fewer for an amplifier; **no time shown**. The first is for AVX2, and was not timed |
 | A block that is already late is not compared with the test signal | the comparison, which was 3 to 10% of a frame's time |
 
@@ -84,7 +84,9 @@ Before, a second copy's tag was excused on its headers alone. One with true head
 | The forecast also asks for each page of code | 2.5 µs more to fetch, and about as much less afterwards |
 | It asks for one line of each page first | 10% **more** for an amplifier, by *turns* |
 | It also asks for the clock's page and the thread's block; for 1 or 8 KiB of each ring in place of 4 | within 3%, either way |
-| Half as many frames again asked for ahead | the same |
+| It asks only into the second or third cache, or for every other line | 5 to 30% more |
+| It leaves out the stack, or takes no line for writing | within 3% |
+| Half as many frames again asked for ahead; batches of 4 frames | the same; up to 4% more |
 
 **Wrong guess:** that a sixth fewer instructions would take a sixth off an amplifier. Over half of its turn is there before any frame is.
 
