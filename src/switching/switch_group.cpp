@@ -338,7 +338,7 @@ TrueTime SwitchGroup::end_of_next_step(TrueTime present, TrueTime due) const {
   if (!can_lag_ || last_turn_ >= streams_flow_until_ || lag <= 2 * kLongestStep || present - due <= kLongestStep)
     return present;
   const Duration longest_lag = std::min(members_.front()->audio_lifetime() / 2, kLongestLag);
-  return std::max(last_turn_ + std::max(kLongestStep, lag / 8), present - longest_lag);
+  return std::max(last_turn_ + std::max(kLongestStep, lag / 3), present - longest_lag);
 }
 
 SwitchGroup::Turn SwitchGroup::turn(TrueTime present, TrueTime due) {
