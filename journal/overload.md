@@ -28,7 +28,7 @@ A machine that has never touched its memory makes that worse: the host then stea
 
 | | |
 |---|---|
-| [A backlog in steps](../experiments/backlog-in-steps/), so that the three processes on a packet's way overlap | With the switches' cores stopped for 4 ms, p99.99 was 10.1 ms against 12.5. With all cores stopped it was 21.0 against 19.1, on a less calm host. Twice a switch stayed busy for 30 ms or more. It deserves more runs |
+| A backlog in steps ([taken later](switch-work.md#a-backlog)), so that the three processes on a packet's way overlap | With the switches' cores stopped for 4 ms, p99.99 was 10.1 ms against 12.5. With all cores stopped it was 21.0 against 19.1, on a less calm host. Twice a switch stayed busy for 30 ms or more. It deserves more runs |
 | No mover | That run's gaps had another cause, so it says nothing |
 | No prefetch in the lanes | By halves, an amplifier's lane took 6.5% more, and a stage box's the same. It stays |
 
@@ -51,7 +51,7 @@ These were quiet, each declared beforehand and run once. **All broke.** The buil
   In changeover, `ack` broke 51 times, first as a receiver missed a scene's sample at 12.6 s. That was not traced.
 - **A plant that does nothing** read its packets after 0.8 / 1.8 / 3.2 ms, on 5.4 cores of the same host. It ran just after the host had calmed, so compare it only with the twelve minutes: we need 3.8 times its p99.99, on 3.1 times its cores.
 - **The twelve minutes lost 118 packets after the start,** of 1.3 billion, and the host was not the cause. Five bursts came 0.1 s after a scene's recall, on one core that was then 85 to 96% full.
-  In the other three a blue switch was 11 to 23 ms late and a receiver 4 to 15. Why those cost a packet was not traced.
+  In the other three a blue switch was 11 to 23 ms late and a receiver 4 to 15. Why those cost a packet was not traced ([a likely cause](switch-work.md#a-late-blue-switch)).
 - Memory rose from 3,984 to 4,308 MiB, by 61 in the first 90 s and 26 in the last. The controller had 18 of the 324 and the launcher 53. So it is not shown to be flat, and the hour was not run.
 - **The cold start had become worse.** In all four, the last devices began their routes late, by 56 to 503 packets in the first violation of each. The last process started after 1.4 to 1.5 s, where it had been 1.2. The likely cause is the two cores that were set aside.
   Letting hosts and their ordinary threads use those while they boot did not mend it: three starts of three at 15 ms then began routes late (3,088, 5 and 268 violations).

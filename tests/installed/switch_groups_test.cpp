@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "scenario/load.hpp"
+#include "show/traffic.hpp"
 #include "show/tree.hpp"
 
 namespace corvane::installed {
@@ -45,6 +46,19 @@ TEST_F(Stenholt, OnAQuietNightEachNetworkHasAFewProcesses) {
   const std::vector<SwitchGroup> groups = groups_for("quiet.toml");
   EXPECT_GE(groups.size(), 2 * 3);
   EXPECT_LE(groups.size(), 2 * 7);
+}
+
+TEST_F(Stenholt, ItsBusiestTrunksStayWithinProcesses) {
+  const std::vector<show::LinkLoad> loads = show::link_loads(show_, show_.routes);
+  double crossing = 0;
+  for (const SwitchGroup& group : groups_for("quiet.toml")) {
+    for (const NodeId node : group) {
+      const std::optional<LinkId> link = show::uplink_of(show_, node, Leg::red);
+      if (link && std::ranges::count(group, show_.links[*link].upper.node) == 0)
+        crossing += loads[*link].down.packets_per_second + loads[*link].up.packets_per_second;
+    }
+  }
+  EXPECT_LT(crossing, 330'000) << "half of what crosses if it is cut at the root";
 }
 
 TEST_F(Stenholt, ASwitchThatTheScenarioKillsHasAProcessToItself) {

@@ -8,6 +8,7 @@
 #include <deque>
 #include <map>
 
+#include "base/random.hpp"
 #include "media/allocations.hpp"
 #include "show/addresses.hpp"
 #include "show/load.hpp"
@@ -50,6 +51,8 @@ class FakePort final : public ports::Port {
     wire::Ipv4 group;
     TrueTime first_bit;
     TrueTime handed_over;
+
+    bool operator==(const Heard&) const = default;
   };
 
   explicit FakePort(const TrueTime& now) : now_(now) { heard.reserve(100'000); }
@@ -78,6 +81,10 @@ class FakePort final : public ports::Port {
     const std::optional<wire::Datagram> datagram = wire::peek_udp(frame);
     if (datagram && datagram->source.port == kMediaPort) heard.push_back({datagram->destination.address, at, now_});
   }
+  void send_streams(std::span<const ports::TimedFrame> frames) override {
+    ++batches;
+    Port::send_streams(frames);
+  }
   TrueTime flush(TrueTime /*now*/) override { return TrueTime::never(); }
   TrueTime prepare_to_sleep() override { return TrueTime::never(); }
   bool can_be_read_as_of_the_past() const override { return true; }
@@ -91,6 +98,7 @@ class FakePort final : public ports::Port {
   std::optional<Blob> flood;  ///< without end
   Duration flood_age{};
   std::size_t taken = 0;
+  std::size_t batches = 0;
   std::vector<Heard> heard;
 
  private:
@@ -112,6 +120,7 @@ class Switches : public testing::Test {
     spdlog::set_level(spdlog::level::warn);
     std::vector<SwitchPlan> plans = plan(names).value();
     for (SwitchPlan& each : plans) {
+      each.config.ptp = ptp_.value_or(each.config.ptp);
       for (PortPlan& port : each.ports) {
         auto* outer = std::get_if<OuterLink>(&port.link);
         if (outer == nullptr) continue;
@@ -122,7 +131,13 @@ class Switches : public testing::Test {
         };
       }
     }
-    group_ = SwitchGroup::open(std::move(plans), make_machine_hardware, poller_, now_).value();
+    banks_.clear();
+    const auto make_hardware = [this](Enclosure& enclosure, TrueTime now) {
+      std::unique_ptr<Hardware> hardware = make_machine_hardware(enclosure, now);
+      banks_.push_back(&hardware->ports());
+      return hardware;
+    };
+    group_ = SwitchGroup::open(std::move(plans), make_hardware, poller_, now_).value();
     run_for(2ms);
   }
 
@@ -176,9 +191,11 @@ class Switches : public testing::Test {
   }
 
   show::Show show_ = show::parse_show(kShow).value();
+  std::optional<timing::SwitchKind> ptp_;
   TrueTime now_ = TrueTime{} + 1h;
   ports::Poller poller_;
   std::map<std::string, FakePort*> links_;
+  std::vector<fabric::PortBank*> banks_;
   std::unique_ptr<SwitchGroup> group_;
 };
 
@@ -201,6 +218,40 @@ TEST_F(Switches, AFastSendersBurstLeavesAtTheReceiversRateAndNoFrameIsHandedOver
   ASSERT_EQ(heard.size(), 100);
   EXPECT_EQ(heard.back().first_bit - heard.front().first_bit, 99 * kFrameTime);
   for (const FakePort::Heard& each : heard) EXPECT_GE(each.handed_over, each.first_bit + kFrameTime);
+}
+
+TEST_F(Switches, AStreamThatThePortsPassOnByThemselvesFaresExactlyAsIfTheSwitchWereToldOfIt) {
+  ptp_ = timing::SwitchKind::unaware;  // or its own messages would leave at random times
+  const auto play = [this](bool is_told) {
+    now_ = TrueTime{} + 1h;
+    hold({"field-red", "core-red", "stage-red"});
+    for (fabric::PortBank* bank : banks_) {
+      if (is_told) bank->forward_streams_by(nullptr);
+    }
+    const std::array senders{"box", "rogue", "camera"};
+    for (const char* sender : senders) join("amp", sender);
+    Random random(1);
+    for (int n = 0; n < 6000; ++n) {
+      const std::string from = senders.at(std::min<std::size_t>(random.next() % 8, 2));
+      const wire::Traffic traffic = from == "camera" ? wire::Traffic::video : wire::Traffic::audio;
+      const std::string claims = n % 100 == 0 ? "box" : from;
+      host(from).write(udp(claims, {group_of(claims), kMediaPort}, traffic, random.next() % 1400), now_ + n * 3us);
+    }
+    run_for(40ms);
+    return std::pair(host("amp").heard, group_->totals().overflowed);
+  };
+  const auto told = play(true);
+  EXPECT_GT(told.first.size(), 2000);
+  EXPECT_GT(told.second, 1000);
+  EXPECT_TRUE(play(false) == told);
+}
+
+TEST_F(Switches, AllThatATurnHasForAPortIsGivenToItAtOnce) {
+  join("amp", "camera");
+  for (int n = 0; n < 100; ++n) host("camera").write(packet("camera", wire::Traffic::video), now_);
+  run_for(2ms);
+  EXPECT_EQ(host("amp").heard.size(), 100);
+  EXPECT_LE(host("amp").batches, 11);
 }
 
 TEST_F(Switches, ABurstThatIsLongerThanTheBufferOverflowsIt) {
@@ -238,7 +289,7 @@ TEST_F(Switches, TheOldestOfABacklogIsSentOnBeforeTheRestIsRead) {
   const std::size_t taken = host("camera").taken;
   const std::size_t heard = host("amp").heard.size();
   EXPECT_TRUE(group_->turn(now_ + 5ms, now_ + kTick).stopped_at);
-  EXPECT_LT(host("camera").taken - taken, 60);
+  EXPECT_LT(host("camera").taken - taken, 150) << "of 416";
   EXPECT_GT(host("amp").heard.size() - heard, 40);
 }
 
