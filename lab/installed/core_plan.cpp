@@ -1,7 +1,6 @@
 #include "installed/core_plan.hpp"
 
 #include <algorithm>
-#include <limits>
 #include <map>
 
 #include "installed/switch_groups.hpp"
@@ -27,9 +26,6 @@ constexpr double kTurnsInEachLatency = 5;         ///< a host's turns come more 
 constexpr double kSecondsForAHostsFrame = 1.3e-6;
 constexpr double kCoresOfAnIdleSwitch = 0.01;
 constexpr double kSecondsForASwitchsFrame = 0.4e-6;
-
-/// A switch's load leaps when all its hosts are spoken to at once, and a host beside it would then starve.
-constexpr double kSwitchsPeak = 1.4;
 
 /// For all that the devices will wait for.
 constexpr os::Priority kBootsFirst{2};
@@ -82,7 +78,6 @@ class Planner {
     // Every route waits for a controller, which must not starve where the devices leave no time over.
     const bool has_own = show_.nodes.size() > kFewNodes && cores.size() >= kFewestCoresToSpareOne;
     std::vector<os::Core> for_controllers{has_own ? take(1).front() : launcher.front()};
-    if (has_own) loads_[for_controllers.front()] = std::numeric_limits<double>::infinity();
     plan_.booting.assign(cores.begin(), cores.end());
     if (!has_own) for_controllers.insert(for_controllers.end(), cores.begin(), cores.end());
     for_hosts_.assign(cores.begin(), cores.end());
@@ -132,7 +127,7 @@ class Planner {
     };
     std::ranges::stable_sort(groups, std::greater{}, load_of);
     for (const SwitchGroup& group : groups) {
-      const os::Core core = cores[take_lightest(cores, kSwitchsPeak * load_of(group))];
+      const os::Core core = cores[take_lightest(cores, load_of(group))];
       for (const NodeId node : group) plan_.places[node].cores = {core};
     }
   }
@@ -190,7 +185,7 @@ CorePlan plan_cores(const show::Show& show, std::span<const SwitchGroup> groups,
   plan.spare = plan.launcher.front();
   // Switches have little to do while hosts boot, and no lane can hold one up.
   plan.background.assign(cores.begin() + std::ssize(plan.launcher), cores.end());
-  planner.pin_hosts(is_big ? plan.background : plan.booting);
+  planner.pin_hosts(plan.booting);
   return plan;
 }
 

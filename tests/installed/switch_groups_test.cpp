@@ -114,6 +114,14 @@ TEST_F(Stenholt, NoOrdinaryThreadAndNoStandbySharesASwitchsCoreAndNoLaneTheContr
   EXPECT_EQ(std::ranges::count(plan.places, place_of(plan, "controller").cores, &CorePlan::Place::cores), 1);
 }
 
+TEST_F(Stenholt, NoHostSharesASwitchsCore) {
+  const CorePlan plan = plan_cores(show_, groups_for("bad-night.toml"), cores(32), true);
+  std::map<std::vector<os::Core>, std::set<bool>> are_switches;
+  for (NodeId node = 0; node < show_.nodes.size(); ++node)
+    are_switches[plan.places[node].cores].insert(show_.nodes[node].role == show::Role::network_switch);
+  for (const auto& [place, kinds] : are_switches) EXPECT_EQ(kinds.size(), 1) << place.front();
+}
+
 TEST_F(Stenholt, SendersGoBeforeDesksAndDesksBeforeListeners) {
   const CorePlan plan = plan_cores(show_, groups_for("quiet.toml"), cores(32), true);
   EXPECT_GT(place_of(plan, "core-red").priority, place_of(plan, "main-box-08").priority);
