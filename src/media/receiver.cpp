@@ -280,7 +280,13 @@ std::vector<Route> Receiver::take_failovers() {
       routes.push_back(pair->known);
   };
   std::ranges::for_each(removed_, take);
-  for (const auto& [output, patched] : routes_) take(patched);
+  // A backup is measured whenever it comes first, but is heard only where the selected source is not.
+  for (const bool is_selected : {false, true}) {
+    for (const auto& [output, patched] : routes_) {
+      const SourcePair* pair = patched.route->pair;
+      if ((pair == nullptr || pair->is_selected(*patched.route)) == is_selected) take(patched);
+    }
+  }
   return routes;
 }
 
@@ -320,7 +326,13 @@ void Receiver::take_readings(std::vector<Reading>& readings, bool with_pictures)
       latest[patched.route->route.output] = std::move(*reading);
   };
   std::ranges::for_each(removed_, take);
-  for (const auto& [output, patched] : routes_) take(patched);
+  // A backup is measured whenever it comes first, but is heard only where the selected source is not.
+  for (const bool is_selected : {false, true}) {
+    for (const auto& [output, patched] : routes_) {
+      const SourcePair* pair = patched.route->pair;
+      if ((pair == nullptr || pair->is_selected(*patched.route)) == is_selected) take(patched);
+    }
+  }
   readings.clear();
   for (auto& [output, reading] : latest) readings.push_back(std::move(reading));
 }

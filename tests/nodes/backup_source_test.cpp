@@ -39,6 +39,14 @@ class Amplifier final : media::ReceiverActions {
 
   media::Receiver& receiver() { return engine_.receiver(); }
 
+  /// Since the last call.
+  int peak() {
+    engine_.meter_outputs(true);
+    std::vector<media::Reading> readings;
+    receiver().take_readings(readings, false);
+    return readings.empty() ? -1 : readings.front().peaks.front();
+  }
+
   LocalTime run_control() {
     receiver().set_clock({}, now);
     if (now >= kNoon + 5ms && !std::exchange(is_patched_, true)) receiver().patch({&route, 1}, kStart);
@@ -182,6 +190,17 @@ class Amplifier final : media::ReceiverActions {
   std::vector<evidence::Played> given_;
   std::vector<media::SampleSpan> gaps_;
 };
+
+TEST(ABackupSource, IsOnTheMeterOnlyWhenItIsHeard) {
+  Amplifier amplifier;
+  amplifier.networks = {lacking(50ms, 1h, 2ms), lacking({}, {})};
+  amplifier.backup_is_silent_until = 1h;
+  EXPECT_EQ(amplifier.peak(), -1);
+  amplifier.run_until(55ms);
+  EXPECT_GT(amplifier.peak(), 0);
+  amplifier.run_until(60ms);
+  EXPECT_EQ(amplifier.peak(), 0);
+}
 
 TEST(ABackupSource, IsNotHeardWhileTheFirstComesInTime) {
   Amplifier amplifier;
