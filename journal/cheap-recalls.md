@@ -15,6 +15,17 @@ All times here are from **a busy host**, at a load of 15 to 160 on 32 cores, and
 
 The files of the run in which `keep` first broke were gone, so that this was its cause too is an inference.
 
+With the changes below, a sixth of Stenholt played the changeover twice while half of every core was taken for 20 s, over three recalls. It had over a million gaps each time, and held `ack` and `keep`.
+
+### A night that collapsed
+
+On a host that withheld 413 s, a rack "had not begun" the routes of an acknowledged recall, and "ran a route that nobody asked for" from the instant of that acknowledgement. That run's files were not kept either.
+We got the same two complaints by stopping one rack from outside, emptying the store, recalling a scene, and then restarting that rack with an empty disk.
+Both copies of its share of the scene were then gone, so the recall had no part there. That is [a stated limit](../docs/reference/limits.md#when-no-copy-survives). The checker excuses it only where a known fault kept the two apart, and otherwise expects the store to catch up in 1 s.
+The changeover empties the store at 43 s and gives racks old disks at 58 s, and in that night a request typically took 21 s. So this is the likely cause, and the checker was left as it is.
+
+That night's `keep` was at three racks that had restarted and had no evidence for 8 s, with routes that began late. It fits [control that began before its lane](bugs/bug-control-began-before-its-lane.md), which that build still had.
+
 ## A recall
 
 It raised the control threads from 1.5 cores to 9 for 400 ms, on cores that were then full. Temporary marks read each thread's processor time between the steps of a turn.
@@ -64,6 +75,20 @@ The program's 42 libraries cost 21 million instructions, and no one of them stan
 A device that boots after the founding is sent its routes only once it has synced an empty table. One desk waited 770 ms between its session and its table, on a host that starved the disks' threads.
 To report an empty table unsynced took four lines and passed the tests of the control plane. We took it out again: it bends the rule that a receiver reports only what it has synced, for one sync on a calm host.
 
+### What stands in the way
+
+Six starts on a quiet host, at 12 to 30 ms, had no avoidable gap. They were before control waited for its lane.
+
+| | s, in the six |
+|---|---|
+| the last device took its first turn | 1.10 to 1.22 |
+| all 600 sessions were granted, within 21 ms | 1.30 to 1.42 |
+| the last had its settings | 1.41 to 1.57 |
+| the last had its table | 1.59 to 1.64, and once 1.87 |
+
+Routes are owed from about 1.9 s. A bad night at 20 ms on that host was 0.3 s slower, and 390 routes began some milliseconds late.
+Sessions that come all at once point to the store's first sync, on the one disk where 600 devices have just made their files. On our busy host that sync took 0.46 s. It was not traced on the quiet one.
+
 ## Wrong guesses
 
 - We expected a desk's recall to be the load. A desk costs twice an amplifier, and there are over twenty amplifiers to each.
@@ -73,3 +98,6 @@ To report an empty table unsynced took four lines and passed the tests of the co
 ## Older tests
 
 The nights 340009630 and 580000871 of the swarm now pass, and left the list. Control's turns moved, so that is chance, and their causes are not mended.
+
+Of 110 fresh mixed nights, one had a late election, and 7730026 broke `play`: a muted output "was at -41.86 dB, unlike its table". Its rack took that gain, a new source and a higher gain in one turn, and the old source rightly played out at the lower.
+The checker allows a level that lasted for no time only from when the old source stops, and here it was set a moment sooner. That is our reading, and the checker was not changed.
