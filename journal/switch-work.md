@@ -62,7 +62,7 @@ On a sixth of the plant, each switch's core was taken for 500 ms at no cost in g
 ## A late blue switch
 
 [Three bursts](overload.md#the-last-runs) at 15 ms had a blue switch 11 to 23 ms late, and a receiver 4 to 15. On a sixth of the plant we froze blue's root for 23 ms, 104 times in four runs, half with each build.
-No gap began at a thaw, and lanes were hardly later then than at other times. So a late blue switch alone costs nothing.
+No gap began at a thaw, and lanes were hardly later then than at other times. So a late blue switch alone cost nothing here. In an earlier run of the old build, lanes beside a desk were once 11 ms late at a thaw.
 
 Receivers did share the core of each colour's lightest switch process. A stall of that core makes both late, and the switch then clears its backlog first. That fits the three bursts, but their traces are gone, so it is **not shown**. No host is now put on a switch's core.
 
