@@ -29,7 +29,9 @@ Duration StandbyEngine::latency() const {
 Duration StandbyEngine::interval() const { return std::clamp<Duration>(latency() / 5, kOverdue, kLongestInterval); }
 
 /// With a first lane that has yet to send a packet. One that is only a little late would send it too.
+/// On a grid the packets have waited already, and a switch has waited before it woke the standby.
 Duration StandbyEngine::patience() const {
+  if (grid_.exists()) return kOverdue;
   return std::clamp<Duration>((latency() - 10ms) / 32, kOverdue, kLongestInterval);
 }
 
