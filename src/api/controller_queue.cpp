@@ -72,14 +72,22 @@ void ControllerQueue::listen_to(control::ControllerApi& desk) {
   if (std::exchange(subscribed_, true)) return;
   desk.subscribe([this, &desk](const control::Event& event) {
     pass_on_show(desk);
-    server_.post([this, event] {
-      for (const auto& listener : listeners_) listener(event);
-    });
+    pass_on(event);
+  });
+}
+
+void ControllerQueue::pass_on(const control::Event& event) {
+  const auto* news = std::get_if<control::DeviceIncident>(&event);
+  if (news != nullptr && !incidents_.admit(*news)) return;
+  server_.post([this, event] {
+    if (std::holds_alternative<control::DeviceIncident>(event)) incidents_.note_served();
+    for (const auto& listener : listeners_) listener(event);
   });
 }
 
 bool ControllerQueue::attend(control::ControllerApi& desk, const std::function<bool()>& must_wait, bool has_muted) {
   listen_to(desk);
+  for (const control::DeviceIncident& loss : incidents_.take_losses()) pass_on(loss);
   const auto until = std::chrono::steady_clock::now() + kShareOfATurn;
   const Urgency least = desk.has_deadline() && !has_unmute() ? Urgency::mute : Urgency::follow_up;
   while (const std::optional<Errand> errand = take(must_wait, has_muted ? Urgency::mute : least)) {

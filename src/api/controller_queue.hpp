@@ -4,6 +4,7 @@
 #include <deque>
 #include <mutex>
 
+#include "api/incident_backlog.hpp"
 #include "control/controller_api.hpp"
 #include "http/server.hpp"
 
@@ -67,6 +68,7 @@ class ControllerQueue {
   void add(Errand errand);
   bool has_unmute();
   std::optional<Errand> take(const std::function<bool()>& must_wait, Urgency least);
+  void pass_on(const control::Event& event);
   void pass_on_show(const control::ControllerApi& desk);
 
   http::Executor& server_;
@@ -77,6 +79,7 @@ class ControllerQueue {
   std::deque<Errand> waiting_;
   std::size_t follow_ups_ = 0;  ///< among those that wait
   std::vector<std::function<void(const control::Event&)>> listeners_;
+  IncidentBacklog incidents_;
   std::uint64_t asked_ = 0;
   bool subscribed_ = false;
   bool was_held_back_ = false;
