@@ -65,9 +65,15 @@ void Collector::collect_from_switches() {
 
 void Collector::collect(NodeFile& file, bool is_last) {
   const ProbeChannel& channel = plant_.channel(file.node);
-  for (std::size_t thread = 0; thread < native::kMostThreads; ++thread)
-    rig::read_records(channel.evidence(thread), file.threads.input(thread));
-  file.threads.release(file, is_last);
+  for (bool has_more = true; has_more; file.threads.release(file)) {
+    std::size_t taken = 0;
+    for (std::size_t thread = 0; thread < native::kMostThreads; ++thread)
+      taken += file.threads.read(thread, channel.evidence(thread));
+    has_more = taken > 0 && file.threads.has_read_ahead();
+  }
+  for (std::size_t thread = 0; thread < native::kMostThreads && is_last; ++thread)
+    file.threads.read(thread, channel.evidence(thread), true);
+  if (is_last) file.threads.release(file, true);
   if (show_.nodes[file.node].role == show::Role::controller)
     channel.names().read([this](Bytes message) { board_.note(rig::unpack_stream_names(message)); });
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "evidence/record_ring.hpp"
 #include "timing/limits.hpp"
 
 namespace corvane::evidence {
@@ -12,6 +13,10 @@ namespace {
 constexpr std::size_t kMostHeld = 1 << 20;
 
 constexpr std::size_t kKeptRoom = 256;
+
+/// A copy of a whole backlog would take three times the ring's memory, and a node's heap never shrinks.
+constexpr std::size_t kReadAhead = 512;
+constexpr std::size_t kSliceBytes = 16 << 10;
 
 }  // namespace
 
@@ -26,6 +31,21 @@ void RecordMerger::Thread::drop_released() {
   const bool is_too_big = held.capacity() > kKeptRoom + 8 * held.size();
   held.erase(held.begin(), held.begin() + static_cast<std::ptrdiff_t>(std::exchange(released, 0)));
   if (is_too_big) held.shrink_to_fit();
+}
+
+// A thread whose last word is that it is idle holds nothing back, so what it has said since must be read.
+bool RecordMerger::Thread::has_read_ahead() const { return waiting() >= kReadAhead && reached != TrueTime::never(); }
+
+bool RecordMerger::has_read_ahead() const { return std::ranges::any_of(threads_, &Thread::has_read_ahead); }
+
+std::size_t RecordMerger::read(std::size_t thread, MessageRing ring, bool all) {
+  std::size_t taken = 0;
+  while (all || !threads_[thread].has_read_ahead() || is_over_half_full(ring)) {
+    const std::size_t slice = read_records(ring, threads_[thread], kSliceBytes);
+    if (slice == 0) break;
+    taken += slice;
+  }
+  return taken;
 }
 
 bool RecordMerger::is_full() const {

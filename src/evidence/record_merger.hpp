@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "base/message_ring.hpp"
 #include "evidence/records.hpp"
 
 namespace corvane::evidence {
@@ -26,6 +27,13 @@ class RecordMerger {
   /// Takes one thread's records, in order. Give a thread that starts the others its records first.
   Sink& input(std::size_t thread) { return threads_[thread]; }
 
+  /// The same from a ring, and returns how many. Unless it is to take `all`, a backlog stays in the ring until the
+  /// records before it have been released, or the ring is half full.
+  std::size_t read(std::size_t thread, MessageRing ring, bool all = false);
+
+  /// Whether read() may have left some, which a release() can make room for.
+  bool has_read_ahead() const;
+
   /// With `all`, it holds nothing back. The `sink` may write to the inputs.
   void release(Sink& sink, bool all = false);
 
@@ -37,6 +45,7 @@ class RecordMerger {
     void write(const Record& record) override;
 
     std::size_t waiting() const { return held.size() - released; }
+    bool has_read_ahead() const;
     void drop_released();
 
     std::vector<Record> held;

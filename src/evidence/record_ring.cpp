@@ -29,7 +29,7 @@ bool RecordWriter::push(const Record& record) {
   return std::visit([&](const auto& fact) { return ring_.write(bytes_of(head), bytes_of(fact)); }, record.fact);
 }
 
-std::size_t read_records(MessageRing ring, Sink& sink) {
+std::size_t read_records(MessageRing ring, Sink& sink, std::size_t most_bytes) {
   Record record;
   std::size_t count = 0;
   ring.read([&](Bytes message) {
@@ -38,7 +38,7 @@ std::size_t read_records(MessageRing ring, Sink& sink) {
     kReaders.at(head.kind)(message, record.fact);
     sink.write(record);
     ++count;
-  });
+  }, most_bytes);
   return count;
 }
 

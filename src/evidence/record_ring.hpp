@@ -31,7 +31,13 @@ class RecordWriter final : public Sink {
   MessageRing ring_;
 };
 
-/// Empties `ring` into `sink`, and returns how many records that was.
-std::size_t read_records(MessageRing ring, Sink& sink);
+/// For the reader. To that side a ring that is just starting afresh seems to hold more than it can.
+inline bool is_over_half_full(const MessageRing& ring) {
+  const std::size_t backlog = ring.backlog();
+  return backlog > ring.capacity() / 2 && backlog <= ring.capacity();
+}
+
+/// Empties `ring` into `sink`, or about `most_bytes` of it, and returns how many records that was.
+std::size_t read_records(MessageRing ring, Sink& sink, std::size_t most_bytes = ~0U);
 
 }  // namespace corvane::evidence

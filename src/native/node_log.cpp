@@ -146,10 +146,10 @@ void NodeLog::Input::make_room(std::size_t records) {
   newest = &queues.emplace_back(room);
 }
 
-std::size_t NodeLog::Input::pass_on(evidence::Sink& sink) {
+std::size_t NodeLog::Input::pass_on(evidence::RecordMerger& merger, std::size_t thread, bool all) {
   const Queue* last = in_use;
   for (std::size_t taken = 0;; queues.pop_front()) {
-    taken += evidence::read_records(queues.front().ring, sink);
+    taken += merger.read(thread, queues.front().ring, all || &queues.front() != last);
     if (&queues.front() == last) return taken;
   }
 }
@@ -177,26 +177,30 @@ TrueTime NodeLog::next_drain() const {
 }
 
 void NodeLog::drain(bool is_last) {
-  empty_queues();
-  merger_.release(*this, is_last);
+  for (bool has_more = true; has_more; merger_.release(*this, is_last))
+    has_more = read_queues(is_last) > 0 && merger_.has_read_ahead();
   pace_.note(std::span(fills_).first(inputs_.size()));
   fills_ = {};
 }
 
-void NodeLog::empty_queues() {
+std::size_t NodeLog::read_queues(bool all) {
   written_ = 0;
+  std::size_t taken = 0;
   for (std::size_t thread = 0; thread < inputs_.size(); ++thread) {
     Input& input = inputs_[thread];
-    const std::size_t records = input.pass_on(merger_.input(thread));
+    const bool is_crowded = evidence::is_over_half_full(input.queues.back().ring);
+    const std::size_t records = input.pass_on(merger_, thread, all);
+    taken += records;
     fills_.at(thread) = {fills_.at(thread).records + records, input.room};
-    const std::size_t grown = records > input.room / 2 ? std::min(2 * input.room, kLongestBacklog) : 0;
+    const std::size_t grown = is_crowded ? std::min(2 * input.room, kLongestBacklog) : 0;
     input.make_room(std::max(room_for(thread), grown));
   }
+  return taken;
 }
 
 // All that a stalled lane has held back comes at once, and may take longer to write than the queues take to fill.
 void NodeLog::write(const evidence::Record& record) {
-  if (++written_ >= kRecordsBetweenLooks && !merger_.is_full()) empty_queues();
+  if (++written_ >= kRecordsBetweenLooks && !merger_.is_full()) read_queues();
   for (const auto& sink : sinks_) sink->write(record);
   told_until_ = record.at;
   tell(record);

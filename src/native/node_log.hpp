@@ -72,7 +72,7 @@ class NodeLog final : private evidence::Sink {
 
     // For the reader.
     void make_room(std::size_t records);
-    std::size_t pass_on(evidence::Sink& sink);
+    std::size_t pass_on(evidence::RecordMerger& merger, std::size_t thread, bool all);
 
     std::size_t room;         ///< of the newest queue
     std::list<Queue> queues;  ///< oldest first. Only the reader uses the list
@@ -86,7 +86,7 @@ class NodeLog final : private evidence::Sink {
   std::size_t room_for(std::size_t thread) const;
   TrueTime next_drain() const;
   void drain(bool is_last);
-  void empty_queues();
+  std::size_t read_queues(bool all = false);
   void tell(const evidence::Record& record);
   void tell_start(const evidence::RouteStarted& route);
   void tell_clock(const timing::ClockStatus& status);
@@ -105,7 +105,7 @@ class NodeLog final : private evidence::Sink {
   SharedMemory runs_ = SharedMemory::create_unnamed((kMostThreads - 1) * sizeof(evidence::PacketRuns));
   DrainPace pace_;
   std::array<DrainPace::Fill, kMostThreads> fills_{};  ///< in this drain
-  std::size_t written_ = 0;                            ///< records, since the queues were last emptied
+  std::size_t written_ = 0;                            ///< records, since the queues were last read
   evidence::RecordMerger merger_;
   bool starts_on_backup_ = false;  ///< the next route to start
   std::optional<timing::ClockStatus> clock_;

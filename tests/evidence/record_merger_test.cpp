@@ -3,6 +3,10 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
+#include "evidence/record_ring.hpp"
+
 namespace corvane::evidence {
 namespace {
 
@@ -84,6 +88,35 @@ TEST(RecordMerger, ThatCouldWaitNoLongerForControlGivesNoReadingOfTheClockAnothe
   merger.input(0).write({{100}, ClockReading{{100}}});
   merger.release(dates);
   EXPECT_THAT(dates.all, ElementsAre(100, 100));
+}
+
+TEST(RecordMerger, LeavesABacklogInItsRingUntilItsTurnAndMissesNoWordOfAnIdleThread) {
+  constexpr std::int64_t kBacklog = 20'000;
+  struct alignas(64) Memory {
+    std::array<std::uint8_t, 4 << 20> bytes;
+  };
+  std::vector<Memory> memory(3);
+  const auto ring = [&](std::size_t thread) { return MessageRing(memory[thread].bytes); };
+  for (std::int64_t at = 0; at < kBacklog; ++at) {
+    RecordWriter(ring(1)).write({{2 * at}, Captured{}});
+    RecordWriter(ring(2)).write({{2 * at + 1}, Captured{}});
+    RecordWriter(ring(2)).write(progress_mark(TrueTime::never()));
+  }
+  RecordWriter(ring(1)).write(progress_mark(TrueTime::never()));
+  RecordMerger merger(3);
+  Dates dates;
+  merger.input(0).write(progress_mark({0}));
+  EXPECT_LT(merger.read(1, ring(1)), kBacklog / 10) << "control is stalled";
+
+  merger.input(0).write(progress_mark(TrueTime::never()));
+  for (std::size_t taken = 1; taken > 0; merger.release(dates)) {
+    taken = merger.read(1, ring(1));
+    taken += merger.read(2, ring(2));
+    taken += merger.has_read_ahead();
+  }
+  std::vector<std::int64_t> all(2 * kBacklog);
+  std::iota(all.begin(), all.end(), 0);
+  EXPECT_EQ(dates.all, all);
 }
 
 TEST(RecordMerger, PutsWhatAStandbyHasPlayedAfterTheStartThatTheFirstLaneRecordsLater) {
