@@ -32,13 +32,15 @@ bool RecordWriter::push(const Record& record) {
 std::size_t read_records(MessageRing ring, Sink& sink, std::size_t most_bytes) {
   Record record;
   std::size_t count = 0;
-  ring.read([&](Bytes message) {
-    const auto head = take_value<Head>(message);
-    record.at = {head.at};
-    kReaders.at(head.kind)(message, record.fact);
-    sink.write(record);
-    ++count;
-  }, most_bytes);
+  ring.read(
+      [&](Bytes message) {
+        const auto head = take_value<Head>(message);
+        record.at = {head.at};
+        kReaders.at(head.kind)(message, record.fact);
+        sink.write(record);
+        ++count;
+      },
+      most_bytes);
   return count;
 }
 
