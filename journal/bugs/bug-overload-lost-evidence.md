@@ -13,4 +13,4 @@ Runs made one false alarm, which the tests caught. Where a sender's evidence bro
 
 **Test.** `NodeLog.KeepsAllOfTwentySecondsOfStallsThatItSleepsThrough`, `packet_runs_test.cpp`, `incident_backlog_test.cpp`, and `test_the_lock_of_a_frozen_device_lapses_in_its_records`.
 
-**Cost.** A device's log lines come up to 0.35 s late, and a kill loses that much more of its own evidence. A locked service holds more for its queues: 240 KB for each output.
+**Cost.** A device's log lines come up to 0.35 s late, and a kill loses that much more of its own evidence. A program that locks its memory holds more for its queues: 240 KB for each output.
