@@ -41,6 +41,11 @@ struct Ramp {
 constexpr std::array<Ramp, 7> kRamps{{{600, 2}, {300, 2}, {100, 4}, {50, 6}, {25, 7}, {10, 8}, {5, 8}}};
 constexpr double kUneven = 2;  // times as much, for more spread than a timer explains
 
+/// A run of slips can be as straight as any clock. So a ramp that would silence a feed which is still in time must last
+/// so many windows, unless it is as steep as that of another sample rate.
+constexpr std::size_t kWindowsOfSlips = 25;
+constexpr double kAnotherRate = 0.06;
+
 constexpr double kUnknown = std::numeric_limits<double>::max();
 
 /// A jump back leaves a gap of its own length, so that nothing plays twice. To time a new run is quicker than this.
@@ -166,7 +171,13 @@ void FeedTracker::follow_clock(Leg quickest) {
   } else if (windows_early_ >= kWindowsEarly || windows_late_ >= (is_too_late ? kWindowsTooLate : kWindowsLate)) {
     follow_step(quickest, windows_early_ > 0 || is_too_late);
   } else if (windows_early_ == 0 && late <= kStalled) {
+    const double rate = fit_.rate();
     fit_.add(point_of_window(), burst());
+    if (rate > kMostRateError || fit_.rate() <= kMostRateError) return;
+    // The fit may have only the few points since a step, so the history judges.
+    fit_.set_rate(rate);
+    has_slowed(is_too_late);
+    follow_step(quickest, is_too_late);
   }
 }
 
@@ -177,6 +188,7 @@ bool FeedTracker::has_slowed(bool is_too_late) {
     if (count > history_.size() || (count < kWindowsLate && !is_too_late)) continue;
     const std::span points = std::span(history_.data(), history_.size()).last(count);
     const double slope = ArrivalFit::slope_of(points);
+    if (count < kWindowsOfSlips && !is_too_late && slope > kMostRateError && slope < kAnotherRate) continue;
     const auto residual = [&](ArrivalFit::Point it) { return it.lag - slope * it.time; };
     const auto [least, most] = std::ranges::minmax(points, {}, residual);
     const double spread = residual(most) - residual(least);

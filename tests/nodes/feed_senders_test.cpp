@@ -144,6 +144,29 @@ TEST_P(SeededSenders, ThatSlipNowAndThenAreNotTakenForSlowOnes) {
   }
 }
 
+// While it lasts, such a run of slips looks just like a clock that is up to 5% slow.
+TEST_P(SeededSenders, ThatSlipADozenTimesInARowPlayWhole) {
+  for (std::uint64_t seed = first(); seed < first() + kEach; ++seed) {
+    FeedBench bench(seed, {200ms, 200ms}, 600ms);
+    Random random(~seed);
+    bench.far.packets_in_burst = one_of(random, {1, 2, 5, 5, 10});
+    const auto slip = one_of<Duration>(random, {1500us, 2ms, 3ms, 3ms, 4ms});
+    const auto between = one_of<Duration>(random, {90ms, 100ms, 100ms, 120ms});
+    SCOPED_TRACE(fmt::format("{}, slips of {} ms each {} ms", describe(seed, bench.far), milliseconds(slip),
+                             milliseconds(between)));
+    bench.run_for(5s);
+    for (int runs = 0; runs < 4; ++runs) {
+      for (int times = 0; times < 12; ++times) {
+        bench.slip(slip);
+        bench.run_for(seed % 2 == 0 ? between : from_seconds(seconds(between) * random.uniform(0.8, 1.3)));
+      }
+      bench.run_for(from_seconds(random.uniform(4, 7)));
+    }
+    EXPECT_EQ(bench.missing, 0);
+    EXPECT_EQ(bench.input->status().state, FeedState::playing);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(, SeededSenders, testing::Range<std::uint64_t>(0, 8));
 
 FarSender ffmpeg_with_matroska() {
