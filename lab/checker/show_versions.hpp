@@ -28,7 +28,7 @@ struct ShowVersion {
   /// Of its outputs, until they are given another.
   std::int32_t delay_of(NodeId receiver) const { return delays.contains(receiver) ? delays.at(receiver) : 0; }
   bool names_delay(NodeId receiver, const Feed& route) const {
-    return route.delay_samples != delay_of(receiver) || pinned_delays.contains({receiver, route.first});
+    return (route.delay_samples != delay_of(receiver)) != pinned_delays.contains({receiver, route.first});
   }
 };
 

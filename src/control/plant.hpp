@@ -45,7 +45,7 @@ struct Plant {
     std::optional<Duration> skew_window{};  ///< likewise
     FilePatching file_patching = FilePatching::changes;
     std::vector<StreamId> taken_in{};  ///< the foreign streams that it resamples
-    /// The first outputs of the `feeds` whose delay the file names, though it is `delay_samples` too.
+    /// The first outputs of the `feeds` that reverse the rule that a delay is named if it is not `delay_samples`.
     std::vector<media::OutputId> pinned_delays{};
 
     bool pins_delay(const Feed& feed) const { return std::ranges::count(pinned_delays, feed.outputs.first) > 0; }

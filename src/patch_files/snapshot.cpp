@@ -126,7 +126,7 @@ class Renamer {
   std::set<OutputName> named_delays(const show::Show& file) const {
     std::set<OutputName> named;
     for (const show::Route& route : file.all_routes()) {
-      if (!route.pins_delay && route.media.delay_samples == file.nodes[route.receiver].delay_samples) continue;
+      if (route.pins_delay == (route.media.delay_samples != file.nodes[route.receiver].delay_samples)) continue;
       if (next_.nodes[route.receiver].removed) continue;
       for (int each = 0; each < route.media.channels; ++each)
         named.emplace(next_.nodes[route.receiver].name, route.media.output + each);

@@ -214,12 +214,18 @@ void move_routes(const Positions& nodes, const Positions& streams, Show& show) {
 /// The same file must leave the crew's delays, though `current` may not have recorded which delays it names.
 void keep_unrecorded_delays(const Show& current, Show& next) {
   const auto key_of = [](const Route& it) { return std::tuple(it.receiver, it.media.output, it.media.delay_samples); };
+  const auto has_own_delay = [](const Show& show, const Route& it) {
+    return it.media.delay_samples != show.nodes[it.receiver].delay_samples;
+  };
   std::set<decltype(key_of({}))> unrecorded;
   for (const Route& route : current.all_routes()) {
-    if (route.had_named_delay || (!current.knows_named_delays && !route.pins_delay)) unrecorded.insert(key_of(route));
+    if (route.had_named_delay || (!current.knows_named_delays && !route.pins_delay && !has_own_delay(current, route)))
+      unrecorded.insert(key_of(route));
   }
   const auto keep = [&](Route& route) {
-    if (unrecorded.contains(key_of(route))) route.had_named_delay |= std::exchange(route.pins_delay, false);
+    const bool is_own = has_own_delay(next, route);
+    route.had_named_delay |= unrecorded.contains(key_of(route)) && (route.pins_delay || is_own);
+    route.pins_delay = route.had_named_delay ? is_own : route.pins_delay && !is_own;
   };
   for (Route& route : next.routes) keep(route);
   for (ForeignRoute& foreign : next.foreign_routes) keep(foreign.route);

@@ -180,8 +180,8 @@ struct Route {
   NodeId receiver = 0;
   media::Route media;
   std::string foreign_backup{};  ///< the name of its backup, if other gear sends that
-  bool pins_delay = false;       ///< the file names its delay, though that is the device's too
-  /// The same, in place of `pins_delay`, if the file may have named it before that was recorded. So it sets nothing.
+  bool pins_delay = false;       ///< reverses the rule that a delay counts as named if it is not the device's
+  /// The file names its delay, and may have done so before that was recorded. So it counts as not named.
   bool had_named_delay = false;
 };
 

@@ -5,7 +5,6 @@ from live import PATIENCE_S, eventually, sleep
 from patching import add, ask
 from product import as_file
 from test_migration import SAMPLES, final, plant_from
-from test_successor_clients import is_open, should
 
 pytestmark = pytest.mark.rig
 
@@ -79,13 +78,17 @@ def test_the_same_file_leaves_the_crews_delay_after_an_upgrade(tmp_path, sample)
         assert delays() == [0], "the file has begun to name it"
 
 
-@is_open
 def test_a_devices_delay_leaves_the_crews_after_an_upgrade(tmp_path):
     with plant_from(tmp_path, "unmarked-delay/plant.tar.xz", "nothing", "unmarked-delay/show.toml") as (plant, api, _):
-        later = (SAMPLES / "unmarked-delay/show.toml").read_text().replace("outputs = 1", "outputs = 1, delay_samples = 96")
-        ask(plant, "show", "apply", as_file(later, tmp_path / "later.toml"))
-        delays = [it["delay_samples"] for it in api.get("/routes")["routes"]]
-        should(delays == [240], delays)
+        def apply(devices, routes):
+            text = (SAMPLES / "unmarked-delay/show.toml").read_text().replace("delay_samples = 0", f"delay_samples = {routes}")
+            later = as_file(text.replace("outputs = 1", f"outputs = 1, delay_samples = {devices}"), tmp_path / "later.toml")
+            ask(plant, "show", "apply", later)
+            return [it["delay_samples"] for it in api.get("/routes")["routes"]]
+
+        for devices in (96, 96, 48, 0, 96):
+            assert apply(devices, 0) == [240], devices
+        assert apply(96, 24) == [24], "the file has changed the route's own"
 
 
 @pytest.mark.parametrize("lost", ["nothing", "store"])

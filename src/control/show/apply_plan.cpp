@@ -64,7 +64,7 @@ Uses uses_in_file(const Plant& plant, const Plant::Device& device) {
   Uses uses;
   for (const Feed& feed : device.feeds) {
     uses.push_back({feed, &plant.stream(feed.stream).source,
-                    feed.delay_samples != device.delay_samples || device.pins_delay(feed)});
+                    (feed.delay_samples != device.delay_samples) != device.pins_delay(feed)});
   }
   return uses;
 }

@@ -239,7 +239,7 @@ FileOutputs outputs_in(const proto::ShowPart& file, std::size_t count) {
   for (const proto::Route& route : file.routes()) {
     for (std::uint32_t each = 0; each < route.count() && std::size_t{route.output()} + each < count; ++each) {
       auto& [output, span, names_delay] = outputs[route.output() + each];
-      names_delay = route.pins_delay() || route.delay() != file.delay();
+      names_delay = route.pins_delay() != (route.delay() != file.delay());
       span = {static_cast<media::OutputId>(route.output()), static_cast<std::uint16_t>(route.count())};
       output.set_stream(route.stream());
       output.set_channel(route.channel() + each);
