@@ -18,6 +18,10 @@ constexpr Duration kIdleMarkInterval = 20ms;
 /// Of a standby that its switches will wake.
 constexpr Duration kLongestAlarmWatch = 1s;
 
+/// Of a standby that has stalled too, where the latency has room.
+constexpr Duration kGiveWay = 1ms;
+constexpr Duration kLatencyToGiveWay = 30ms;
+
 /// A shorter sleep leaves the caches as they are.
 constexpr Duration kColdAfter = 200us;
 
@@ -217,6 +221,12 @@ void MediaLane::stand_by() {
     }
   }
   move_to(machine_now());
+  // After a stall of both, the first lane is waking too, and each would send the same packets.
+  has_given_way_ = !has_given_way_ && witness_.now() > sleeps_until_ + kShortestStall;
+  if (has_given_way_ && status_recorder_.latency() >= kLatencyToGiveWay) {
+    due_ = now() + kGiveWay;
+    return;
+  }
   turn_due_ = std::min(turn_due_, now() + kLongestSleep);
   if (now() >= turn_due_ || (next_alarm() <= witness_.now() && is_first_lane_overdue())) {
     // Asked first, so that one more turn reads all that a first lane may have lost as it came back.

@@ -160,6 +160,7 @@ class MediaLane final : public platform::MediaThread,
   LocalTime turn_due_;                ///< of a standby, even if it is not needed
   std::uint64_t takeovers_told_ = 0;  ///< by control
   TrueTime takeovers_due_;
+  bool has_given_way_ = false;  ///< a standby, at its last look
   bool has_unrun_batch_ = false;
   bool is_behind_ = false;    ///< the first lane is reading `backlog_`
   bool is_held_ = false;      ///< by `hold_`, with nothing else to read

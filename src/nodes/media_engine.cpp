@@ -150,6 +150,7 @@ LocalTime MediaEngine::run() {
   ShowTime due = ShowTime::never();
   if (clock.is_set()) {
     for (const auto& feed : feeds_) feed->advance(clock);
+    if (!senders_.empty()) batch_.begin_turn(clock.now());
     for (const auto& running : senders_) {
       due = std::min(due, send_due(*running, clock.now()));
       batch_.end_period();

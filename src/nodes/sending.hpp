@@ -44,6 +44,10 @@ class SendBatch {
   /// When a full batch last left. A lane that is this busy has not stalled, though its other streams are overdue.
   const Relaxed<ShowTime>& last_full() const { return last_full_; }
 
+  /// When its lane last began to send what was due.
+  const Relaxed<ShowTime>& last_turn() const { return last_turn_; }
+  void begin_turn(ShowTime now) { last_turn_.set(now); }
+
   /// Captures a packet, which leaves on both legs by the next flush(). False if it could not be captured. `sending`
   /// must last until then.
   bool send(const Sending& sending, media::PacketNumber packet, const media::Renumbering& renumbering,
@@ -86,6 +90,7 @@ class SendBatch {
   bool is_in_period_ = false;
   const Sending* last_passed_ = nullptr;  ///< since the last flush()
   Relaxed<ShowTime> last_full_;
+  Relaxed<ShowTime> last_turn_;
   std::array<std::uint16_t, media::kTagBatch> used_{};  ///< of each buffer, since the last forecast()
   boost::container::static_vector<std::pair<Shared<media::PacketNumber>*, media::PacketNumber>, kMostPackets> waiting_;
   std::array<std::array<std::uint8_t, wire::kMaxDatagramPayload>, media::kTagBatch> buffers_;

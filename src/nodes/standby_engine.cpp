@@ -54,7 +54,8 @@ LocalTime StandbyEngine::run() {
   // To send beside a first lane that is only busy would put the same packets on the cable twice.
   bool is_first_lane_busy = false;
   for (const Stream& stream : streams_.get()) {
-    is_first_lane_busy = abs(clock.now() - first_lane_sent_.get()) < kOverdue;
+    is_first_lane_busy = abs(clock.now() - first_lanes_batch_.last_full().get()) < kOverdue ||
+                         abs(clock.now() - first_lanes_batch_.last_turn().get()) < patience() - kOverdue;
     if (is_first_lane_busy) break;
     send_overdue(stream, clock.now());
   }

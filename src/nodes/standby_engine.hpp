@@ -27,7 +27,7 @@ class StandbyEngine final : public platform::MediaTask, private media::StandbyPl
                 const media::ChangeHold& hold, const SendBatch& first_lanes_batch, Modes modes)
       : platform_(platform),
         hold_(hold),
-        first_lane_sent_(first_lanes_batch.last_full()),
+        first_lanes_batch_(first_lanes_batch),
         modes_(modes),
         player_(patches_posted, *this) {}
 
@@ -60,7 +60,7 @@ class StandbyEngine final : public platform::MediaTask, private media::StandbyPl
   platform::MediaPlatform& platform_;
   SendBatch batch_{platform_, media::FeedInput::Lane::standby};
   const media::ChangeHold& hold_;
-  const Relaxed<ShowTime>& first_lane_sent_;
+  const SendBatch& first_lanes_batch_;
   Modes modes_;
   Relaxed<Duration> latency_;
   Relaxed<std::uint64_t> takeovers_;
