@@ -231,6 +231,7 @@ Result<http::Response> ControllerClient::persist(http::Request request, const Am
     last_to_answer_ = first_tries.emplace(std::move(all), with_age(request), patience).best().value_or(0);
   }
   bool was_redirected = false;
+  bool knows_remedy = false;  // which a later silence does not hide
   for (std::size_t tries = 0, next = last_to_answer_, in_turn = next;
        tries <= controllers_.size() || Clock::now() < deadline; ++tries) {
     const Clock::time_point sent = Clock::now();
@@ -247,7 +248,11 @@ Result<http::Response> ControllerClient::persist(http::Request request, const Am
 
     if (status == 202 && Clock::now() >= deadline) return response;
     if (status == 202 || (status == 503 && !(best && best->status == 202))) best = response;
-    if (!response && !best) best = no_answer(controllers_[next], response.error());
+    if (!response && !best) {
+      const bool has_remedy = controllers_[next].last_failure() != http::Client::Failure::other;
+      if (has_remedy || !knows_remedy) best = no_answer(controllers_[next], response.error());
+      knows_remedy |= has_remedy;
+    }
     const auto leader = http::Address::parse(status == 307 ? http::field(response->headers, "location") : "");
     // A token that was sent over TLS must not follow a redirection out of it.
     const bool is_as_safe = leader && leader->tls >= controllers_[next].address().tls && !would_expose_token(*leader);

@@ -89,25 +89,35 @@ def test_a_certificate_from_key_tls_serves_the_command_line_and_nmos(tmp_path):
         assert json.load(connection.getresponse())["api"]["endpoints"][0]["protocol"] == "https"
 
 
+def once_answered(command):
+    """What a command says of an answer. On a slow host it may truly have had none, and is then run again."""
+    return CONTENT.wait_for(lambda: "no answer in time" not in (said := command().stderr) and [said], 10)[0]
+
+
+@pytest.mark.parametrize("then_is_silent", [False, True])
 @pytest.mark.parametrize("has_tls, remedy", [(True, "authority.crt as --ca"), (False, "that address has no TLS")])
-def test_a_failure_of_tls_is_given_its_own_remedy(tmp_path, has_tls, remedy):
+def test_a_failure_of_tls_is_given_its_own_remedy(tmp_path, has_tls, remedy, then_is_silent):
     assert corvane("key", "tls", "desk", "--out", tmp_path).returncode == 0
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(tmp_path / "machine.crt", tmp_path / "machine.key")
 
     class Handler(socketserver.BaseRequestHandler):
         def handle(self):
             with contextlib.suppress(OSError):
+                if has_tls:
+                    return tls.wrap_socket(self.request, server_side=True).close()
                 self.request.recv(1 << 16)
                 self.request.sendall(b"HTTP/1.1 400 Bad Request\r\n\r\n")
 
-    with socketserver.TCPServer(("127.0.0.1", 0), Handler) as server:
-        if has_tls:
-            tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-            tls.load_cert_chain(tmp_path / "machine.crt", tmp_path / "machine.key")
-            server.socket = tls.wrap_socket(server.socket, server_side=True)
-        threading.Thread(target=server.serve_forever).start()
-        done = corvane("route", "list", "--controller", f"https://127.0.0.1:{server.server_address[1]}", "--wait", 2)
-        server.shutdown()
-    assert remedy in done.stderr
+    def list_routes():
+        with socketserver.TCPServer(("127.0.0.1", 0), Handler) as server:
+            threading.Thread(target=server.handle_request if then_is_silent else server.serve_forever, daemon=True).start()
+            done = corvane("route", "list", "--controller", f"https://127.0.0.1:{server.server_address[1]}", "--wait", 0)
+            if not then_is_silent:
+                server.shutdown()
+        return done
+
+    assert remedy in once_answered(list_routes)
 
 
 def test_two_controllers_are_refused_a_store_that_they_cannot_share(tmp_path):
@@ -139,9 +149,9 @@ def test_over_tls_only_an_operators_token_patches_and_only_a_viewers_looks(tmp_p
         def route_add(*more):
             return plant.ask("route", "add", "vocal", "wedge-1", "--wait", "0", "--who", "a liar", *more)
 
-        assert "does not know that token" in route_add("--ca", certificate, "--token", "guess").stderr
-        assert "viewer's token" in route_add("--ca", certificate, "--token", VIEWER).stderr
-        assert "certificate verify failed" in route_add("--token", OPERATOR).stderr
+        assert "does not know that token" in once_answered(lambda: route_add("--ca", certificate, "--token", "guess"))
+        assert "viewer's token" in once_answered(lambda: route_add("--ca", certificate, "--token", VIEWER))
+        assert "certificate verify failed" in once_answered(lambda: route_add("--token", OPERATOR))
         route_add("--ca", certificate, "--token", OPERATOR)
         operator.acknowledged(add("keys", "wedge-2"))
         assert [entry["who"] for entry in viewer.get("/log")["entries"]] == ["anna", "anna"]
