@@ -88,14 +88,25 @@ def test_the_checker_finds_a_swap_that_did_not_wait_for_its_stream(night):
     assert run.violations["swap"]
 
 
-@pytest.mark.parametrize("disk, confirmed", [("kept", NEVER), ("older", 30_000 * MS)])
-def test_the_checker_lets_a_keeper_silence_only_an_old_disk_that_is_unconfirmed(night, disk, confirmed):
+@pytest.mark.parametrize("disk, confirmed, lawful", [("kept", NEVER, False), ("older", 1000 * MS, False), ("older", NEVER, True)])
+def test_the_checker_lets_a_keeper_silence_only_an_old_disk_that_is_unconfirmed(night, disk, confirmed, lawful):
+    """The silence is planted before the night's first fault, while no controller is in touch."""
     run = Run(night[0])
-    for life in run.lives[run.place["stage-array"]]:
+    lives = run.lives[run.place["stage-array"]]
+    for life in lives:
         life.disk = disk
-        life.said["table"].insert(0, (confirmed, 0, 1))
-    judge_patch(run, judge_clocks(run), judge_sound(run), recorded_requests(run))
-    assert any("for want of a table" in found for found in run.violations["play"])
+    first = lives[0]
+    first.said["table"].insert(0, (confirmed, 0, 1))
+    played = next(each for each in first.said["played"] if each[0] > 3000 * MS)
+    at, output, _, stream, _, _, _, samples, stamp, *_ = played
+    first.said["played"].remove(played)
+    first.said["gap"].append([at, output, stream, stamp // 48, samples // 48, "no-table"])
+    clocks = judge_clocks(run)
+    excuses = judge_sound(run)
+    assert not run.violations["play"] and not run.violations["gaps"]
+    clocks.running[run.place["controller"], :5000] = False
+    judge_patch(run, clocks, excuses, recorded_requests(run))
+    assert any("for want of a table" in found for found in run.violations["play"]) != lawful
 
 
 @pytest.mark.parametrize("last_cause", ["no-table", "lost"])
