@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from forgery import SECOND, Forgery
 from namespaces import UNSHARE
-from pace import at_every_pace, open_pace, paces
+from pace import at_every_pace, at_paces, open_pace, paces
 from product import BAD_NIGHT, CLUB, rehearse
 from show_edits import write_edit
 from test_changeover import cut_unseen
@@ -80,6 +80,23 @@ def assert_right_however_late(run, *exercised):
     assert all(run.report["promises"][name] == "held" for name in ("gaps", *exercised)), run.stdout
 
 
+def assert_right_however_late_it_starts(run, *exercised):
+    """On the real clock, a stall may also make an output's first route begin late. Each test of this has a twin on the
+    fake clock, which may not. A late route must still report its wait, and one that never begins still breaks `keep`."""
+    assert run.code in (0, 1) and run.report["world"] == "native", run.stderr + run.stdout
+    violations = run.report["violations"]
+    assert set(violations) <= {"play", "keep", "rejoin", "election"}, run.stdout
+    for name, each in violations.items():
+        late_starts = each["overdue"] if name in ("play", "keep") else 0
+        assert name == "election" or each["count"] == each["for_gaps"] + late_starts, run.stdout
+    assert run.report["gaps_reported"] == run.report["gaps_true"]
+    assert all(run.report["promises"][name] == "held" or name in violations for name in ("gaps", *exercised)), run.stdout
+
+
+def assert_right_at(pace, run):
+    (assert_right_however_late if pace.strict else assert_right_however_late_it_starts)(run)
+
+
 def records(run, node, word):
     lines = (run.out / "evidence" / "nodes" / f"{node}.txt").read_text().splitlines()
     return [line.split() for line in lines if line.split()[1] == word]
@@ -116,7 +133,7 @@ def test_a_night_of_faults_plays_no_wrong_sample_reports_every_gap_and_keeps_its
 
 def test_so_it_does_on_the_real_clock_however_busy_the_host(tmp_path):
     run = play_the_night(tmp_path)
-    assert_right_however_late(run, "ack", "keep")
+    assert_right_however_late_it_starts(run, "ack", "keep")
     assert run.report["gaps_true"] > 0 and run.report["timestamps"] == "kernel"
     assert arrives_after(run, "wedge", 17)
 
@@ -167,7 +184,7 @@ def test_an_acknowledgement_across_a_cut_is_wrong_unless_the_kernel_had_not_made
 @at_every_pace
 def test_joins_that_a_switch_forgot_or_never_got_are_repeated_without_a_query(tmp_path, pace):
     run = rehearse(tmp_path, SHOW, LOST_JOINS, "--native", prefix=pace.prefix)
-    assert_right_however_late(run)
+    assert_right_at(pace, run)
     is_back = plays_after if pace.strict else arrives_after
     assert [name for name in ("array", "wedge") if is_back(run, name, 13)] == ["array", "wedge"]
 
@@ -204,11 +221,12 @@ def test_a_fault_that_needs_modelled_hardware_is_refused_by_name_before_the_run(
     assert not run.out.exists()
 
 
+@at_paces("content", "deadlines")
 @pytest.mark.parametrize("kind", ["boundary", "transparent"])
-def test_devices_play_behind_ptp4l_on_the_bridges(tmp_path, kind):
-    run = rehearse(tmp_path, SHOW, 'duration = "9s"', "--native", "--switch-ptp", kind)
-    assert_right_however_late(run)
-    assert plays_after(run, "array", 0)
+def test_devices_play_behind_ptp4l_on_the_bridges(tmp_path, kind, pace):
+    run = rehearse(tmp_path, SHOW, 'duration = "9s"', "--native", "--switch-ptp", kind, prefix=pace.prefix)
+    assert_right_at(pace, run)
+    assert (plays_after if pace.strict else arrives_after)(run, "array", 0)
     assert "selected best master clock 0202" in (run.out / "logs" / "stage-red.log").read_text()
 
 
