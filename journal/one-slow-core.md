@@ -21,7 +21,7 @@ So the slowness is the host's, by elimination, and shows most at a recall. The g
 
 | Change | Why | By itself |
 |---|---|---|
-| **A second lane at every latency** | A stall may outlast any latency. It deletes a mode | An idle standby wakes once or twice a second, for 0.01% of a core |
+| **A second lane at every latency, on memory ports** | A stall may outlast any latency | An idle standby wakes once or twice a second, for 0.01% of a core |
 | **The launcher moves the hosts of a starved core to the others**, until 200 ms after it has time again | On a rack the kernel does that. A thread at control's priority tries each core every 10 ms, so a taken core and a full one look alike. Grandmasters move too | With the row above, quiet, at 30 ms: each of 22 cores was taken for 500 ms, and no lock was lost. There were 18 gaps, on another core and between two takings. Before, each taking cost its own length. The trying costs 0.3% of each core |
 | No move while over a quarter of the cores starve | The machine is then slow, and unpinned control threads [filled every core](installed-tail.md#what-lost) | Not measured apart |
 | A standby reads everything only while the first lane is over 5 ms late, and once more | It did so for 50 ms after each takeover. On a busy host standbys then took 2.2 of 23.7 cores | Not measured apart. It also mended [a loss at the end of a stall](bugs/bug-standby-stops-covering-too-soon.md) |
@@ -30,9 +30,13 @@ So the slowness is the host's, by elimination, and shows most at a recall. The g
 
 A standby still looks within 6 ms at any latency. It sends what is overdue at once, and a fifth of a long latency would be a burst that a real switch may drop.
 
-**The cost.** On a kernel interface a second lane has its own ring or sockets, so every frame is copied twice, and the standby wakes 170 times a second. `--lanes 1` saves that.
+A standby that has stalled too gives the first lane a millisecond to wake, and sends nothing beside one that is running again. Else both sent the backlog after a stop of the whole process.
 
 ## What lost
+
+**A second lane at every latency on kernel interfaces too**, which would have deleted a mode. It was the default for ninety minutes. There the standby has its own rings or sockets, and wakes by its own timer 170 times a second.
+It played a third of all packets with no fault, which showed [two](bugs/bug-standby-is-not-metered.md) old [bugs](bugs/bug-standby-keeps-a-misstamped-packet.md). Worse, on a loaded host both lanes now and then send the same packet, and **ffmpeg plays it twice**:
+two or three of its five trials failed in each of three runs, even with a standby that waited 2.8 ms. So a kernel interface keeps the rule of 30 ms. Lanes that claim a packet before they send it were not tried.
 
 Two ways to make an idle control thread cheaper were tried on a sixth, each in a third of the processes of one run (*busy*).
 

@@ -31,7 +31,10 @@ void run_standby(const std::stop_token& ending, MediaLane& lane, int priority, c
 
 }  // namespace
 
-std::size_t default_lanes() { return os::allowed_cores().size() > 1 ? 2 : 1; }
+std::size_t default_lanes(bool is_on_memory_ports, Duration shortest_latency) {
+  constexpr Duration kLongLatency = 30ms;
+  return os::allowed_cores().size() > 1 && (is_on_memory_ports || shortest_latency < kLongLatency) ? 2 : 1;
+}
 
 void run_lanes(std::span<const std::unique_ptr<MediaLane>> lanes,
                const std::function<void(const StopCheck&)>& run_control, Probe* probe, const StopCheck& stop) {

@@ -13,7 +13,8 @@ namespace corvane::native {
 using StopCheck = std::function<bool()>;
 
 /// A second lane rides out a core that is slow or taken away, which may last longer than any latency.
-std::size_t default_lanes();
+/// On a kernel interface it costs more, so there it needs a short latency. See journal/one-slow-core.md.
+std::size_t default_lanes(bool is_on_memory_ports, Duration shortest_latency);
 
 /// Runs one or two lanes, and `run_control` beside them, until `stop` says so. The calling thread carries the first
 /// lane, since that is the thread that a service gives its priority and its core.

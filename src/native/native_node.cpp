@@ -7,6 +7,7 @@
 #include "native/own_show.hpp"
 #include "native/reference_clock.hpp"
 #include "recording/listener.hpp"
+#include "show/latency.hpp"
 #include "show/tree.hpp"
 
 namespace corvane::native {
@@ -32,8 +33,9 @@ Result<std::unique_ptr<Reference>> open_reference(const Options& options) {
   return std::make_unique<ReferenceClock>(std::move(*clock));
 }
 
-std::size_t lanes_of(const show::Node& node, const Options& options) {
-  return node.role == show::Role::device ? options.lanes.value_or(default_lanes()) : 0;
+std::size_t lanes_of(const show::Show& show, NodeId node, const NodeNetwork& network, const Options& options) {
+  if (show.nodes[node].role != show::Role::device) return 0;
+  return options.lanes.value_or(default_lanes(network.is_on_memory_ports(), show::latencies(show).shortest));
 }
 
 Result<std::unique_ptr<assembly::ControllerServices>> open_services(const assembly::Boot& boot, const OwnShow& own,
@@ -94,7 +96,7 @@ Result<> run_as(const assembly::Boot& boot, OwnShow own, const Options& options,
   Reference* reference = *named || !options.probe ? named->get() : options.probe->reference();
   Result<Sinks> sinks = open_sinks(numbered, segment_header(own, numbered), options);
   if (!sinks) return tl::unexpected(sinks.error());
-  NodeLog log(show, node, 1 + lanes_of(show.nodes[node], options), std::move(*sinks));
+  NodeLog log(show, node, 1 + lanes_of(show, node, **network, options), std::move(*sinks));
   NodeRuntime runtime(boot, {options, loaded, show.nodes[node], known.get(), **network, log, services->get(),
                              sound_card->get(), reference});
   if (options.release_file) options.release_file();

@@ -30,6 +30,8 @@ class NodeNetwork final : public platform::Network, public recording::DiscardCou
   /// When the first lane's timer last woke it, if that is on a grid of milliseconds. Only that lane writes it.
   Relaxed<TrueTime>& lane_woke() { return lane_woke_; }
 
+  bool is_on_memory_ports() const { return is_on_memory_ports_; }
+
   /// Of the grid on the machine's clock on which the node's threads wake, or zero. Any thread may ask.
   Duration wake_interval() const { return wake_interval_.get(); }
   void set_shortest_latency(Duration latency) { told_latency_ = latency; }

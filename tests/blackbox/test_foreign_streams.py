@@ -206,11 +206,7 @@ ear.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
 ear.bind(("239.1.0.1", 5004))
 ear.setsockopt(0, socket.IP_ADD_MEMBERSHIP, socket.inet_aton("239.1.0.1") + bytes(4))
 held = b""
-stamps = set()
 while packet := ear.recv(1500):
-    if packet[4:8] in stamps:  # both lanes of a stalled sender may send it
-        continue
-    stamps.add(packet[4:8])
     stamp = int.from_bytes(packet[4:8], "big") - len(held) // 4 + 4_000_000_007
     start = 12 + 4 * (packet[0] & 15)
     if packet[0] & 16:

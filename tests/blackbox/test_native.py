@@ -483,7 +483,7 @@ def test_a_device_keeps_its_packet_rings_when_an_interface_is_replaced(hall):
     """To close a ring or make one takes tens of milliseconds, which the other network's packets would wait for."""
     show, _ = write_show(hall)
     machine = hall.add_machine("box", HOSTS["box"])
-    box = machine.start_node("device", show, "--lanes", 2)
+    box = machine.start_node("device", show)
     box.await_line("red is up")
 
     def rings():
@@ -495,7 +495,7 @@ def test_a_device_keeps_its_packet_rings_when_an_interface_is_replaced(hall):
     box.await_line("red is down")
     hall.plug_in(machine, "red")
     box.await_line("red is up", times=2)
-    assert list(before.values()).count("3") == 2 * 2 and rings() == before, "one for each leg and lane"
+    assert list(before.values()).count("3") == 2 and rings() == before
 
 
 @at_paces("deadlines")
