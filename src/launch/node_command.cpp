@@ -280,7 +280,10 @@ void declare_native(CLI::App& options, Arguments& arguments) {
     declare_sound(options, arguments);
     options.add_flag("--sockets", world.sockets,
                      "Send and take media through UDP sockets, behind the firewall, and not through packet sockets");
-    options.add_option("--lanes", world.lanes, "Threads that carry media. The default is 2 where there are two cores, on memory ports or under 30 ms")
+    options
+        .add_option(
+            "--lanes", world.lanes,
+            "Threads that carry media. The default is 2 where there are two cores, on memory ports or under 30 ms")
         ->check(CLI::Range(1, 2));
     options.add_option("--disk", world.disk,
                        "A file for its settings and routes. Without one, no change is acknowledged");
