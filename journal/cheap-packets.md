@@ -73,6 +73,19 @@ All the rest would be left undone too if its leg were down, and every promise mu
 The digest is NH, which a forger matches once in 2^32. That is too weak for a tag, so **a copy that could be played always takes the long way**: the merge must have its packet in time already, or the copy must be late itself.
 Before, a second copy's tag was excused on its headers alone. One with true headers and forged content then counted as its leg's arrival, and raised the alarm. Now it is refused as well.
 
+### What control adds to a turn
+
+The short way made an ordinary turn of a desk with 1,024 outputs cheaper, but it was closed to the packets that play out under an old latency. A change of latency then added more than the 200,000 instructions that `test_turn_work.py` allows, and the meters nearly did.
+
+| Instructions added to the worst turn, of 980,000 | Before | After | Change |
+|---|---|---|---|
+| A change of latency: second copies took the long way | 92,000 | 2,000 | The short way judges a copy by the latency of the routes that play it, as the long way does |
+| and each copy asked every route for its latency | 63,000 | 13,000 | The search ends at the first route that has the longest |
+| **all of it** | **209,000** | **68,000** | |
+| **The meters** | **198,000** | **156,000** | One shuffle swaps the bytes, 48 frames take no loop, and widths of 2 and 8 are constants. Not measured apart |
+
+**Wrong guess:** that raising a peak by compare-and-swap was the meters' cost. That runs only for a new peak, and the test is silent. Each sample still takes a load of its own.
+
 ## What did not work
 
 | Tried | Result |

@@ -100,4 +100,4 @@ Sessions that come all at once point to the store's first sync, on the one disk 
 The nights 340009630 and 580000871 of the swarm now pass, and left the list. Control's turns moved, so that is chance, and their causes are not mended.
 
 Of 110 fresh mixed nights, one had a late election, and 7730026 broke `play`: a muted output "was at -41.86 dB, unlike its table". Its rack took that gain, a new source and a higher gain in one turn, and the old source rightly played out at the lower.
-The checker allows a level that lasted for no time only from when the old source stops, and here it was set a moment sooner. That is our reading, and the checker was not changed.
+The checker allows a level that lasted for no time only from when the old source stops, and here it was set a moment sooner. A second reading of the evidence agreed: both outputs lost a source in that turn, their gains were asked for in that order, and they rose 27 ms later. The checker was not changed, and the night is on the list.

@@ -29,6 +29,9 @@ MergedStream::MergedStream(const Stream& stream, Duration latency)
 void MergedStream::set_latency(Duration latency, SampleTime from) {
   latency_ = latency;
   latency_from_ = cadence_.first_from(from);
+  begun_from_ = std::numeric_limits<PacketNumber>::max();
+  longest_before_ = {};
+  for (const Playout& playout : playouts_) longest_before_ = std::max(longest_before_, playout.latency());
   longest_margin_ = cadence_.is_video() || is_foreign_
                         ? Duration::max()
                         : cadence_.deadline(0, latency) - cadence_.send_time(0) + kPlainlyEarly;
@@ -163,9 +166,7 @@ inline bool MergedStream::merge_in(const Copy& copy, ShowTime now) {
     count_unusual(copy, {.is_stray = true});
     return false;
   }
-  Duration margin = copy.margin;
-  if (copy.packet < latency_from_) [[unlikely]]
-    margin += latency_of(copy.packet) - latency_;
+  const Duration margin = margin_of(copy);
   const bool in_time = margin > 0ns;
   if (!in_time) last_late_ = now;
   if (copy.packet < resume_from_) return in_time;
@@ -185,7 +186,9 @@ Duration MergedStream::latency_of(PacketNumber packet) const {
   if (packet >= latency_from_) return latency_;
   std::optional<Duration> longest;
   for (const Playout& playout : playouts_) {
-    if (playout.covers(packet)) longest = std::max(longest, std::optional(playout.latency()));
+    if (!playout.covers(packet)) continue;
+    if (packet < begun_from_ && playout.latency() == longest_before_) return longest_before_;
+    longest = std::max(longest, std::optional(playout.latency()));
   }
   return longest.value_or(latency_);
 }

@@ -55,8 +55,8 @@ class MergedStream {
 
   /// Whether offer() would only count the copy, as one that came after another of its packet.
   bool would_only_count(const Copy& copy) const {
-    if (!alignment_.is_steady(copy.shift) || copy.packet < latency_from_) return false;
-    return copy.margin > 0ns ? merge_.is_in_time(copy.packet) : merge_.has_seen(copy.packet);
+    if (!alignment_.is_steady(copy.shift)) return false;
+    return margin_of(copy) > 0ns ? merge_.is_in_time(copy.packet) : merge_.has_seen(copy.packet);
   }
 
   /// The same as offer(), for silent outputs, which begin where `old_shift` puts the copy.
@@ -78,7 +78,10 @@ class MergedStream {
   void forecast(Forecast& forecast, bool sweeps) const;
 
   /// A route has begun to count from `packet`.
-  void note_open(PacketNumber packet) { open_from_ = std::min(open_from_, packet); }
+  void note_open(PacketNumber packet) {
+    open_from_ = std::min(open_from_, packet);
+    begun_from_ = std::min(begun_from_, packet);
+  }
 
   /// A route has settled its packets before `end`.
   void note_settled(PacketNumber end) {
@@ -87,6 +90,13 @@ class MergedStream {
   }
 
  private:
+  /// Under the latency of the routes that play it.
+  Duration margin_of(const Copy& copy) const {
+    if (copy.packet < latency_from_) [[unlikely]]
+      return copy.margin + latency_of(copy.packet) - latency_;
+    return copy.margin;
+  }
+
   Copy moved(const Copy& copy, Duration shift) const;
   bool offer_while_astray(const Copy& copy, ShowTime now);
   bool is_handing_over(SampleTime stamp, ShowTime now) const;
@@ -111,6 +121,8 @@ class MergedStream {
   bool is_foreign_;
   ShowTime last_late_;  ///< when a copy last came after its deadline
   GroupSchedule groups_;
+  PacketNumber begun_from_ = 0;  ///< since the last change of latency, no route has begun before this packet
+  Duration longest_before_{};    ///< the longest latency that a route had at that change
 };
 
 }  // namespace corvane::media

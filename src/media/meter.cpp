@@ -14,6 +14,9 @@ namespace {
 
 constexpr auto kRelaxed = std::memory_order_relaxed;
 
+/// In a packet of 1 ms.
+constexpr std::size_t kUsualFrames = 48;
+
 /// Takes the top eight bits of each of a pixel group's four components.
 std::uint32_t pixel_of(const std::uint8_t* group, bool second) {
   const auto bits = load_be<std::uint64_t, kGroupBytes>(group);
@@ -22,6 +25,7 @@ std::uint32_t pixel_of(const std::uint8_t* group, bool second) {
 }
 
 using Eight = std::int16_t __attribute__((vector_size(16)));
+using Sixteen = std::uint8_t __attribute__((vector_size(16)));
 using FourWide = std::uint32_t __attribute__((vector_size(16)));
 using EightUnsigned = std::uint16_t __attribute__((vector_size(16)));
 
@@ -42,7 +46,10 @@ Eight eight_at(const std::uint8_t* first, std::size_t step) {
     std::memcpy(&bytes, first + each * step, sizeof bytes);
     loaded[each] = bytes;
   }
-  return std::bit_cast<Eight>(std::endian::native == std::endian::big ? loaded : loaded << 8 | loaded >> 8);
+  if constexpr (std::endian::native == std::endian::big) return std::bit_cast<Eight>(loaded);
+  const auto bytes = std::bit_cast<Sixteen>(loaded);
+  return std::bit_cast<Eight>(
+      __builtin_shufflevector(bytes, bytes, 1, 0, 3, 2, 5, 4, 7, 6, 9, 8, 11, 10, 13, 12, 15, 14));
 }
 
 /// Eight at a time, or the meters of 1,024 outputs would add half to a turn.
@@ -50,8 +57,15 @@ Eight eight_at(const std::uint8_t* first, std::size_t step) {
   EightUnsigned peaks{};
   const std::uint8_t* sample = content.data() + at;
   const std::uint8_t* const end = content.data() + content.size();
-  for (const std::uint8_t* last = end - std::min(content.size(), 7 * step); sample < last; sample += 8 * step)
-    peaks = larger(peaks, size_of(eight_at(sample, step)));
+  const auto has_left = [&](std::size_t frames) {
+    return end - sample > static_cast<std::ptrdiff_t>((frames - 1) * step);
+  };
+  for (; has_left(kUsualFrames); sample += kUsualFrames * step) {
+#pragma GCC unroll 6
+    for (std::size_t frame = 0; frame < kUsualFrames; frame += 8)
+      peaks = larger(peaks, size_of(eight_at(sample + frame * step, step)));
+  }
+  for (; has_left(8); sample += 8 * step) peaks = larger(peaks, size_of(eight_at(sample, step)));
   peaks = larger(peaks, __builtin_shufflevector(peaks, peaks, 4, 5, 6, 7, 4, 5, 6, 7));
   peaks = larger(peaks, __builtin_shufflevector(peaks, peaks, 2, 3, 2, 3, 4, 5, 6, 7));
   peaks = larger(peaks, __builtin_shufflevector(peaks, peaks, 1, 1, 2, 3, 4, 5, 6, 7));
@@ -72,6 +86,13 @@ Eight eight_at(const std::uint8_t* first, std::size_t step) {
     }
     first += kSampleBytes;
   }
+}
+
+/// With a stream's width as a constant, no register is spent on where its samples lie. Zero stands for any width.
+template <std::size_t kChannels>
+[[gnu::noinline]] void listen_to_route(const Block& block, std::size_t channels,
+                                       std::span<std::atomic<std::uint16_t>> peaks) {
+  listen(block.content, kChannels != 0 ? kChannels : channels, block.route.first_channel, peaks);
 }
 
 int step_of(const VideoFormat& format) {
@@ -96,8 +117,14 @@ void Meter::measure(const Block& block) {
   if (block.group != nullptr) [[unlikely]]
     return measure_group(block);
   if (const auto* audio = std::get_if<AudioFormat>(&block.route.stream.format)) {
-    listen(block.content, audio->channels, block.route.first_channel,
-           std::span(peaks_).subspan(block.route.output - output_, block.route.channels));
+    const auto peaks = std::span(peaks_).subspan(block.route.output - output_, block.route.channels);
+    if (audio->channels == 8) {
+      listen_to_route<8>(block, 8, peaks);
+    } else if (audio->channels == 2) {
+      listen_to_route<2>(block, 2, peaks);
+    } else {
+      listen_to_route<0>(block, audio->channels, peaks);
+    }
   } else {
     look(block, std::get<VideoFormat>(block.route.stream.format));
   }

@@ -35,6 +35,27 @@ TEST(Meter, FindsAPeakOfEitherSignInAnyFrameOfAPacket) {
   }
 }
 
+TEST(Meter, HearsEachSampleOnItsOwnChannelAtAnyWidthAndLength) {
+  for (const std::uint16_t channels : {1, 2, 3, 8}) {
+    for (const std::uint16_t frames : {1, 7, 8, 47, 48, 49, 60, 96}) {
+      const Route route{{.format = AudioFormat{channels, frames}}, 0, channels};
+      Meter meter(route);
+      for (std::size_t sample = 0; sample < std::size_t{channels} * frames; ++sample) {
+        // What follows the packet is loud.
+        std::vector<std::uint8_t> samples(std::size_t{3} * channels * frames);
+        const std::size_t bytes = samples.size();
+        samples.resize(2 * bytes, 0x7f);
+        samples[3 * sample] = 0xed;
+        samples[3 * sample + 1] = 0xcc;
+        std::vector<std::uint16_t> expected(channels);
+        expected[sample % channels] = 0x1234;
+        meter.measure({.route = route, .content = Bytes(samples).first(bytes)});
+        ASSERT_EQ(meter.take(false).value().peaks, expected) << frames << " frames, sample " << sample;
+      }
+    }
+  }
+}
+
 TEST(Meter, ShrinksAPictureOfAnyShapeAndFillsEveryPixel) {
   for (const VideoFormat format : {VideoFormat{64, 36}, VideoFormat{190, 50}, VideoFormat{1920, 1080}}) {
     const Route route{{.format = format}};
