@@ -269,3 +269,9 @@ Each bug has a page in [bugs/](bugs/README.md). [detailed-rules/](detailed-rules
 | [what-is-heard](what-is-heard.md) | Who decides what is heard. |
 | [what-outlives-a-disk](what-outlives-a-disk.md) | Facts that must outlive one disk: switches, retirements, tokens and feeds' senders. |
 | [test-changes-0.2.1](test-changes-0.2.1.md) | Tests and checker rules that changed with the first fixes of 0.2.1. |
+| [against-the-floor](against-the-floor.md) | The festival against the floor. |
+| [cheap-packets](cheap-packets.md) | Less work for each packet, in a device's lane. |
+| [cheap-recalls](cheap-recalls.md) | What a recall and a start cost. |
+| [one-slow-core](one-slow-core.md) | One slow core. |
+| [runs-at-the-source](runs-at-the-source.md) | Evidence that an overload cannot fill. |
+| [switch-work](switch-work.md) | Less work for each frame in a switch. |

@@ -23,6 +23,7 @@ So the slowness is the host's, by elimination, and shows most at a recall. The g
 |---|---|---|
 | **A second lane at every latency, on memory ports** | A stall may outlast any latency | An idle standby wakes once or twice a second, for 0.01% of a core |
 | **The launcher moves the hosts of a starved core to the others**, until 200 ms after it has time again | On a rack the kernel does that. A thread at control's priority tries each core every 10 ms, so a taken core and a full one look alike. Grandmasters move too | With the row above, quiet, at 30 ms: each of 22 cores was taken for 500 ms, and no lock was lost. There were 18 gaps, on another core and between two takings. Before, each taking cost its own length. The trying costs 0.3% of each core |
+| No host shares a switch's core | 14 receivers of each colour did, so one slow core hit a network and lanes together | Not measured apart. The other cores carry 6% more |
 | No move while over a quarter of the cores starve | The machine is then slow, and unpinned control threads [filled every core](installed-tail.md#what-lost) | Not measured apart |
 | A standby reads everything only while the first lane is over 5 ms late, and once more | It did so for 50 ms after each takeover. On a busy host standbys then took 2.2 of 23.7 cores | Not measured apart. It also mended [a loss at the end of a stall](bugs/bug-standby-stops-covering-too-soon.md) |
 | The standby's grace may grow to a third of the slack, where it was a tenth of the latency | At 20 ms, when the host slowed all cores, standbys woke everywhere and took 17 to 28% of each | Not measured apart |
@@ -50,9 +51,12 @@ The second saves nothing. The third would save 0.4 of Stenholt's cores, but woul
 
 ## How long a receiver rests
 
-Each rest in a quarter of the processes of one run of a sixth, at 30 ms (*busy*), before [the cheaper packets](README.md):
+Each rest in a quarter of the processes of one run of a sixth, at 30 ms (*busy*), before [the cheaper packets](cheap-packets.md):
 
 | Rest, ms | 8 | 5 | 4 | 3 |
 |---|---|---|---|---|
 | An amplifier's lane, ms a second | 10.1 | 14.0 | 14.6 | 17.0 |
 | More cores for Stenholt's 442 receivers | | 1.7 | 2.0 | 3.0 |
+
+**The rests stay as they were.** The rest is nearly all of a calm night's p99.99, so twice [the floor's](against-the-floor.md) needs rests of about 1 ms. But twice its cores needs fewer turns than now, and a turn costs 25 µs before its first frame.
+So neither aim can be had at the other's cost. For a stall of the whole machine we reckon it is even: a shorter rest leaves 5 ms more slack, and the fuller cores take about as much longer to catch up. That was not measured.

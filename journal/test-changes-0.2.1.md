@@ -23,6 +23,18 @@ Each verdict is by a model that did not write the change, and by reading, unless
 | The test of a stream that claims PTP and is taken in as a feed waits for that feed to be timed | Looser: it had demanded that within the 3 s of `stream add`, which failed in 2 runs of 9 on a busy host, and in none of 8 on 0.2.0. [It was a regression](bugs/bug-feed-waited-on-a-ramp.md), and the test is strict again |
 | Night 580000871 moved from the checker's false alarms to the expected failures | Nobody checked. See below |
 
+## With the work on speed
+
+| Change | Verdict |
+|---|---|
+| The field checker, at a sender's unclean end | Looser: "played but never sent" is not judged for the last 200 ms, even with one lane, or for 1,600 packets of an unknown format. Not yet narrowed |
+| `send_less` removes a run of 100 packets or more | It no longer tests a short one |
+| The test of a node that unplugs itself waits for new gaps | Stricter on counts. Its ten tries could hide one hang-up's unreported loss |
+| Night 340009630 left the expected failures | It passes by chance, and its cause is not mended |
+| Night 8800003 left them | Partly mended. What is left is a known issue with no test |
+| Five cases of mended bugs left `tests/bugs` | They were replaced by unit or simulator tests only |
+| An older tokens file with no sign of its age became a stated limit | It cannot be told from a revocation. One variant of the finder's case still fails |
+
 ## Night 580000871
 
 It held on 0.2.0, and now loses 51 packets, which it reports. A rack starts on an empty disk, and takes the show's newest version 0.3 s after hearing of it, behind eight cues and their commits. Until then its route has a stream's earlier identity.

@@ -934,3 +934,25 @@ The [known issues](../../docs/reference/known-issues.md) are those that are open
 | [bug-restore-switched-before-its-latency-was-refused](bug-restore-switched-before-its-latency-was-refused.md) | A restore switched routes, and was then refused for a rack that had just died |
 | [bug-restore-with-no-leader-lifted-a-later-mute](bug-restore-with-no-leader-lifted-a-later-mute.md) | A restore that began with no leader lifted a later mute |
 | [bug-same-file-resets-a-delay-after-an-upgrade](bug-same-file-resets-a-delay-after-an-upgrade.md) | After an upgrade, the same file resets the crew's delay |
+| [bug-a-dozen-slips-silence-a-feed](bug-a-dozen-slips-silence-a-feed.md) | A dozen small slips silenced a feed |
+| [bug-a-silent-try-hides-the-remedy-for-tls](bug-a-silent-try-hides-the-remedy-for-tls.md) | A try that got no answer hid the remedy for a failure of TLS |
+| [bug-another-shows-retirement](bug-another-shows-retirement.md) | One show's retirement of a key shut out a rack of another |
+| [bug-busy-rack-misses-a-scenes-sample](bug-busy-rack-misses-a-scenes-sample.md) | On a busy machine, racks missed a scene's sample with no fault |
+| [bug-control-began-before-its-lane](bug-control-began-before-its-lane.md) | A starting device had show time for 0.8 s before it sent anything |
+| [bug-control-waits-for-a-starved-thread](bug-control-waits-for-a-starved-thread.md) | On full cores a device's control thread stopped for seconds |
+| [bug-device-delay-resets-the-crews-after-an-upgrade](bug-device-delay-resets-the-crews-after-an-upgrade.md) | After an upgrade, a change of a device's delay reset the crew's |
+| [bug-feed-waited-on-a-ramp](bug-feed-waited-on-a-ramp.md) | A feed of bursts waited up to 4 s to start, longer than `stream add` does |
+| [bug-first-exchange-set-a-stalled-clocks-rate](bug-first-exchange-set-a-stalled-clocks-rate.md) | A clock took its rate from one exchange, and kept it through a stall |
+| [bug-forced-version-delays-a-start](bug-forced-version-delays-a-start.md) | A night that seemed to lose an acknowledged route |
+| [bug-inherited-edit-held-up-an-emergency](bug-inherited-edit-held-up-an-emergency.md) | An inherited edit held up an emergency patch |
+| [bug-meter-follows-the-backup](bug-meter-follows-the-backup.md) | An output's meter showed its backup while it played the first source |
+| [bug-overload-lost-evidence](bug-overload-lost-evidence.md) | An overload lost evidence, and multiplied the memory |
+| [bug-reset-held-from-new-voters](bug-reset-held-from-new-voters.md) | A reset silenced its new voters, and a restart gave them a second lock |
+| [bug-slip-in-the-tokens-file](bug-slip-in-the-tokens-file.md) | A slip in the tokens file revoked a token for good, and the last token could come back |
+| [bug-stale-line-lets-a-token-come-back](bug-stale-line-lets-a-token-come-back.md) | While the tokens file had a revoked line, no deletion was final |
+| [bug-standby-is-not-metered](bug-standby-is-not-metered.md) | Meters and the clipping alarm missed what the standby played |
+| [bug-standby-keeps-a-misstamped-packet](bug-standby-keeps-a-misstamped-packet.md) | The standby kept a feed's packet that the first lane refused |
+| [bug-standby-stops-covering-too-soon](bug-standby-stops-covering-too-soon.md) | A long stall of the first lane ended with a few lost packets |
+| [bug-stream-cut-a-version-early](bug-stream-cut-a-version-early.md) | After a lost store, a rack cut a stream one version early |
+| [bug-test-took-a-start-for-a-hang-up](bug-test-took-a-start-for-a-hang-up.md) | A test took the gap of a start for the gap of a hang-up |
+| [bug-version-waited-behind-a-proof](bug-version-waited-behind-a-proof.md) | A version waited behind a proof that could not come |
