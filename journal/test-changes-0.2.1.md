@@ -33,6 +33,11 @@ Each verdict is by a model that did not write the change, and by reading, unless
 | Night 340009630 left the expected failures | It passes by chance, and its cause is not mended |
 | Night 8800003 left them | Partly mended. What is left is a known issue with no test |
 | Five cases of mended bugs left `tests/bugs` | They were replaced by unit or simulator tests only |
+| The keeper's silence is planted, and not left to a disk's draw | As strict |
+| The tests of TLS's remedies run again after "no answer in time" | Slightly looser: a return of that bug now and then would pass |
+| On the real clock, native rehearsals may start a first route late, and behind ptp4l need only arrivals | Looser there. Their twins on the fake clock keep the old assertions |
+| The checker's `names_delay` | The same for old evidence. It trusts the product's `pins_delay` |
+| Every port of the switches' fixture can lag | Its stalls no longer cover a backlog that is read at once |
 | An older tokens file with no sign of its age became a stated limit | It cannot be told from a revocation. One variant of the finder's case still fails |
 
 ## Night 580000871

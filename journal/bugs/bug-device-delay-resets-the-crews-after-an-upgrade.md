@@ -11,3 +11,6 @@
 **Test.** `test_a_devices_delay_leaves_the_crews_after_an_upgrade`.
 
 **Cost.** If the first file after an upgrade really begins to name the device's former delay, that sets nothing, as in 0.2.0.
+
+**A review of the fix** found that a route which a file then widened kept the mark, so its new output kept a delay that the crew had left there. The mark now goes when the width changes, and the file's delay is set on all its outputs.
+`test_a_route_that_is_widened_after_an_upgrade_has_its_delay_on_every_output` shows it.

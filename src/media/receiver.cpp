@@ -280,13 +280,7 @@ std::vector<Route> Receiver::take_failovers() {
       routes.push_back(pair->known);
   };
   std::ranges::for_each(removed_, take);
-  // A backup is measured whenever it comes first, but is heard only where the selected source is not.
-  for (const bool is_selected : {false, true}) {
-    for (const auto& [output, patched] : routes_) {
-      const SourcePair* pair = patched.route->pair;
-      if ((pair == nullptr || pair->is_selected(*patched.route)) == is_selected) take(patched);
-    }
-  }
+  for (const auto& [output, patched] : routes_) take(patched);
   return routes;
 }
 

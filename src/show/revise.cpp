@@ -213,7 +213,9 @@ void move_routes(const Positions& nodes, const Positions& streams, Show& show) {
 
 /// The same file must leave the crew's delays, though `current` may not have recorded which delays it names.
 void keep_unrecorded_delays(const Show& current, Show& next) {
-  const auto key_of = [](const Route& it) { return std::tuple(it.receiver, it.media.output, it.media.delay_samples); };
+  const auto key_of = [](const Route& it) {
+    return std::tuple(it.receiver, it.media.output, it.media.channels, it.media.delay_samples);
+  };
   const auto has_own_delay = [](const Show& show, const Route& it) {
     return it.media.delay_samples != show.nodes[it.receiver].delay_samples;
   };

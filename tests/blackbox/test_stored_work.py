@@ -91,6 +91,13 @@ def test_a_devices_delay_leaves_the_crews_after_an_upgrade(tmp_path):
         assert apply(96, 24) == [24], "the file has changed the route's own"
 
 
+def test_a_route_that_is_widened_after_an_upgrade_has_its_delay_on_every_output(tmp_path):
+    with plant_from(tmp_path, "unmarked-delay/plant.tar.xz", "nothing", "unmarked-delay/show.toml") as (plant, api, _):
+        text = (SAMPLES / "unmarked-delay/show.toml").read_text().replace("outputs = 1", "outputs = 2, delay_samples = 96")
+        ask(plant, "show", "apply", as_file(text.replace("channels = 1", "channels = 2"), tmp_path / "wider.toml"))
+        assert [it["delay_samples"] for it in api.get("/outputs?receiver=tower")["outputs"]] == [0, 0]
+
+
 @pytest.mark.parametrize("lost", ["nothing", "store"])
 def test_a_plant_with_added_voters_plays_and_locks_only_with_its_first_voter(tmp_path, monkeypatch, lost):
     monkeypatch.setenv("CORVANE_VOTERS", "few")
