@@ -161,3 +161,15 @@ Left to try are a machine's nodes as threads of one process on two or three core
 
 **Clocks after the pause.** No night raised "Uncertain time". In E the paused machine's clocks raised "Wrong time", which had gone 12 s after the pause. In F they raised it 40 s after the pause, for about 15 s, while the probe saw that machine's paths 30 to 50 ms late and their bounds were about 2 ms.
 Their estimates had probably wandered by half of the bound, which is the alarm's limit. That was not traced further.
+
+## At an MTU of 1,500, and at ten sites
+
+**The questions.** One host has no path that narrows or stalls, and cannot hold 6,000 nodes.
+
+1. Why did the units' real-time priorities make things far worse, and what should `deploy` write? Short trials on the 12 machines of the next question come first, in turns.
+2. Does narrow Stenholt play at an MTU of 1,500 and 100 ms, with what `deploy` writes, through night B's five faults?
+3. What breaks first at ten sites, at 250 ms: a cold start, a dead grandmaster, a dead controller, a label, or a scene for all?
+
+**Declared beforehand.** No `grace`, and no machine is swapped for being slow. A gap is *away from the probe's stalls* if no path or core was over half of the latency late within 2 s of it.
+Ten sites get 48 machines of 8 cores, since ten times Stenholt's load is half of those, and the fullest must hold its nodes' show files in memory. Their MTU is 60,000, since the hubs plan more than these tunnels carry at 1,500.
+The scripts are first tried on four small machines.

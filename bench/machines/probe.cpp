@@ -5,6 +5,7 @@
 //
 // Every 20 ms it sends BYTES to every other host. For each second in which a path or a core was over 30 ms late,
 // it prints the Unix time, which it was, and by how much. A path's delay is counted from its quickest.
+// One thread has an ordinary priority, like the kernel's own for the network, and shows when those would starve.
 #include <netdb.h>
 #include <sched.h>
 #include <sys/mman.h>
@@ -15,6 +16,7 @@
 #include <chrono>
 #include <cstdio>
 #include <cstring>
+#include <string>
 #include <thread>
 #include <vector>
 
@@ -49,17 +51,21 @@ void take_top_priority() {
   sched_setscheduler(0, SCHED_FIFO, &top);
 }
 
+void watch(const std::string& what, Clock::time_point end) {
+  for (double before = now_ms(); Clock::now() < end;) {
+    std::this_thread::sleep_for(10ms);
+    const double late = now_ms() - before - 10;
+    if (late > kWorthSayingMs) std::printf("%.3f %s late %.0f\n", unix_s(), what.c_str(), late);
+    before = now_ms();
+  }
+}
+
 void watch_core(unsigned core, Clock::time_point end) {
   cpu_set_t only{};
   CPU_SET(core, &only);
   sched_setaffinity(0, sizeof only, &only);
   take_top_priority();
-  for (double before = now_ms(); Clock::now() < end;) {
-    std::this_thread::sleep_for(10ms);
-    const double late = now_ms() - before - 10;
-    if (late > kWorthSayingMs) std::printf("%.3f core %u late %.0f\n", unix_s(), core, late);
-    before = now_ms();
-  }
+  watch("core " + std::to_string(core), end);
 }
 
 void send_all(int socket, std::size_t bytes, std::size_t own, const std::vector<sockaddr>& hosts,
@@ -144,6 +150,7 @@ int main(int count, char** words) {
   std::vector<std::jthread> threads;
   for (unsigned core = 0; core < std::thread::hardware_concurrency(); ++core)
     threads.emplace_back(watch_core, core, end);
+  threads.emplace_back(watch, "ordinary thread", end);
   threads.emplace_back(send_all, udp, std::atoi(words[2]), std::atoi(words[3]), std::cref(hosts), end);
   receive_all(udp, hosts.size(), end);
 }
