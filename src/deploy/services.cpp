@@ -69,6 +69,10 @@ StateDirectory=corvane-%j-%i
 // systemd makes up a user for each kind of service, and one group for all, which lets the nodes plug in.
 constexpr char kPlugsIn[] = "Group=corvane_ports\n";
 
+// The nodes of a machine wake together. In real time they would then take every core from the ordinary threads that
+// carry its network, such as the kernel's own and a VPN's. See journal/real-machines.md.
+constexpr char kInACrowd[] = "CPUSchedulingPolicy=other\nNice=-10\n";
+
 // Its priority is above that of the nodes, all of whose frames it carries. In the unit itself, the drop-in that all
 // share would overrule that.
 constexpr char kSwitchDropIn[] = R"([Unit]
@@ -130,8 +134,14 @@ std::string add_switch(const Deployment& deployment, show::MachineId machine, Le
   return fmt::format("corvane-switch@{}.service", name(leg));
 }
 
+/// A machine with a card has only one device.
+bool is_crowded(const show::Machine& machine, std::size_t nodes) {
+  return machine.card.empty() && static_cast<double>(nodes) > machine.cores;
+}
+
 /// Gives the name of its unit.
-std::string add_node(const Deployment& deployment, const show::Machine& machine, NodeId id, Files& files) {
+std::string add_node(const Deployment& deployment, show::MachineId home, NodeId id, Files& files) {
+  const show::Machine& machine = deployment.machines.list[home];
   const show::Node& node = deployment.show.nodes[id];
   const bool controls = node.role == show::Role::controller;
   const Joining joining = joining_of(deployment.machines);
@@ -153,6 +163,7 @@ std::string add_node(const Deployment& deployment, const show::Machine& machine,
   if (controls || checks_sound)
     drop_in += "ExecStart=\nExecStart=corvane %j --config %d/%j.toml --show /etc/corvane/show.toml\n";
   if (joining == Joining::trunks) drop_in += kPlugsIn;
+  if (is_crowded(machine, deployment.placement[home].size())) drop_in += kInACrowd;
   if (!controls && joining == Joining::overlays) drop_in += "NetworkNamespacePath=/run/netns/corvane-%i\n";
   files[unit(prefix + ".service.d/20-node.conf")] = {drop_in};
   return prefix + node.name + ".service";
@@ -197,7 +208,7 @@ Files files_of(const Deployment& deployment, show::MachineId machine, const KeyP
     files[setting("etcd")] = {etcd_script(etcd_machines(deployment), self), File::Kind::script};
     files[unit(units.emplace_back("corvane_etcd.service"))] = {std::string(kEtcdUnit) + kCertificates};
   }
-  for (const NodeId node : nodes) units.push_back(add_node(deployment, self, node, files));
+  for (const NodeId node : nodes) units.push_back(add_node(deployment, machine, node, files));
   files[unit("corvane.target")] = {
       fmt::format("[Unit]\nDescription=Corvane on {}\nWants={}\n\n[Install]\nWantedBy=multi-user.target\n", self.name,
                   fmt::join(units, "\nWants="))};

@@ -54,9 +54,10 @@ def test_systemd_accepts_the_units_and_only_controllers_get_the_shows_key(tmp_pa
     assert subprocess.run(["shellcheck", *out.glob("c/etc/corvane/network"), out / "c/etc/corvane/etcd"]).returncode == 0
 
     switch = [("d", "corvane-switch@red.service")] * (machines == MACHINES)
-    for machine, unit in (("c", "corvane-device@amp-1.service"), ("a", "corvane-controller@control-1.service"), *switch):
+    devices = [("c", "corvane-device@amp-1.service"), ("d", "corvane-device@amp-2.service")]
+    for machine, unit in (*devices, ("a", "corvane-controller@control-1.service"), *switch):
         units = out / machine / "etc" / "systemd" / "system"
-        shutil.copytree(REPOSITORY / "deploy" / "corvane-.service.d", units / "corvane-.service.d")
+        shutil.copytree(REPOSITORY / "deploy" / "corvane-.service.d", units / "corvane-.service.d", dirs_exist_ok=True)
         for role in ("device", "grandmaster", "controller", "switch"):
             shutil.copy(REPOSITORY / "deploy" / f"corvane-{role}.service", units / f"corvane-{role}@.service")
         environment = ("env", f"SYSTEMD_UNIT_PATH={units}:", "SYSTEMD_LOG_LEVEL=debug")
@@ -65,7 +66,10 @@ def test_systemd_accepts_the_units_and_only_controllers_get_the_shows_key(tmp_pa
         assert f"StateDirectory: {unit.removesuffix('.service').replace('@', '-')}\n" in loaded.stdout, loaded.stderr
         assert ("NetworkNamespacePath: /run/netns/corvane-amp-1" in loaded.stdout) == (machine == "c" and machines == OVERLAYS)
         assert ("Group: corvane_ports\n" in loaded.stdout) == (machines == MACHINES)
-        assert f"CPUSchedulingPriority: {60 if 'switch' in unit else 50}\n" in loaded.stdout
+        # Only c has more nodes than cores, which in real time would starve its network.
+        policy, priority = ("other", 0) if machine == "c" else ("fifo", 60 if "switch" in unit else 50)
+        assert f"CPUSchedulingPolicy: {policy}\n" in loaded.stdout and f"CPUSchedulingPriority: {priority}\n" in loaded.stdout
+        assert ("Nice: -10\n" in loaded.stdout) == (machine == "c")
         assert "DynamicUser: yes" in loaded.stdout and f"Wants={unit}" in (units / "corvane.target").read_text()
 
 
