@@ -40,4 +40,6 @@ target_link_libraries(card_cost PRIVATE corvane_native)
 add_executable(trunk_cost trunk_cost.cpp)
 target_link_libraries(trunk_cost PRIVATE corvane_trunk)
 
+add_executable(crowd crowd.cpp)
+target_link_libraries(crowd PRIVATE corvane_native)
 add_executable(floor_plant floor_plant/main.cpp)
