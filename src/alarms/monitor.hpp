@@ -8,6 +8,11 @@ namespace corvane::alarms {
 
 inline constexpr Duration kSurveyInterval = 200ms;
 
+/// The controller reads nothing during a survey, which takes some 15 µs for each node. So a very large plant has fewer.
+constexpr Duration survey_interval(std::size_t nodes) {
+  return std::max<Duration>(kSurveyInterval, 150us * static_cast<std::int64_t>(nodes));
+}
+
 class Monitor {
  public:
   /// `home` is the controller. `show` outlives this.
@@ -16,7 +21,7 @@ class Monitor {
   /// The show has changed, and none of its lists has become shorter.
   void follow_show(NodeId home);
 
-  /// Every kSurveyInterval. `now` is on any steady clock.
+  /// Every survey_interval(). `now` is on any steady clock.
   std::vector<Change> observe(const Survey& survey, Duration now);
 
   const Assessment& assessment() const { return assessment_; }

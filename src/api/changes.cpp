@@ -224,22 +224,27 @@ class Changes {
                                    [response, call] { call.responder->respond(std::move(*response)); });
   }
 
-  void answer_once_stored(const Call& call, const Reply& pending, Duration waited, const Json& rest = Json::object(),
-                          bool was_counted = false) {
+  void answer_once_stored(const Call& call, const Reply& pending, Duration waited, const Json& rest = Json::object()) {
+    look_at_store(call, std::make_shared<const Reply>(pending), waited, rest, false);
+  }
+
+  /// The reply is shared, since it may list thousands of receivers and the controller's thread would copy it each time.
+  void look_at_store(const Call& call, const std::shared_ptr<const Reply>& pending, Duration waited, const Json& rest,
+                     bool was_counted) {
     const auto use = [=, this](bool is_stored) {
       awaiting_store_ -= was_counted ? 1 : 0;
-      if (is_stored) return answer(call, pending, rest);
+      if (is_stored) return answer(call, *pending, rest);
       if (waited < kLeastWaitForStore && awaiting_store_ < kMostAwaitingStore) {
         ++awaiting_store_;
         return service_.server->after(kBetweenLooksAtStore, [=, this] {
-          answer_once_stored(call, pending, waited + kBetweenLooksAtStore, rest, true);
+          look_at_store(call, pending, waited + kBetweenLooksAtStore, rest, true);
         });
       }
-      Reply unsaved = pending;
+      Reply unsaved = *pending;
       unsaved.reason += "; the store does not have it yet, so it would be lost with the controller";
       answer(call, unsaved, rest);
     };
-    service_.controller_queue.ask([id = pending.id](control::ControllerApi& desk) { return desk.has_stored(id); }, use,
+    service_.controller_queue.ask([id = pending->id](control::ControllerApi& desk) { return desk.has_stored(id); }, use,
                                   Urgency::follow_up);
   }
 

@@ -6,6 +6,11 @@ namespace {
 /// However many clients ask, the protocol gets its turn.
 constexpr Duration kShareOfATurn = 500us;
 
+/// An errand cannot be cut short. So a controller that is behind is then left to read, for a turn for each so much of it.
+/// Such a turn takes about three times that.
+constexpr Duration kWorthATurn = 1ms;
+constexpr std::int64_t kMostTurnsYielded = 250;
+
 /// More than there can be connections, so only a flood of OSC reaches it. Mutes have as much room again.
 constexpr std::size_t kMostWaiting = 2048;
 
@@ -88,12 +93,17 @@ void ControllerQueue::pass_on(const control::Event& event) {
 bool ControllerQueue::attend(control::ControllerApi& desk, const std::function<bool()>& must_wait, bool has_muted) {
   listen_to(desk);
   for (const control::DeviceIncident& loss : incidents_.take_losses()) pass_on(loss);
-  const auto until = std::chrono::steady_clock::now() + kShareOfATurn;
-  const Urgency least = desk.has_deadline() && !has_unmute() ? Urgency::mute : Urgency::follow_up;
+  const auto began = std::chrono::steady_clock::now();
+  const bool lets_it_read = turns_to_yield_ > 0 && desk.is_behind();
+  turns_to_yield_ = lets_it_read ? turns_to_yield_ - 1 : 0;
+  const bool yields = desk.has_deadline() || lets_it_read;
+  const Urgency least = yields && !has_unmute() ? Urgency::mute : Urgency::follow_up;
   while (const std::optional<Errand> errand = take(must_wait, has_muted ? Urgency::mute : least)) {
     errand->run(desk);
     has_muted = errand->urgency == Urgency::mute;
-    if (std::chrono::steady_clock::now() < until) continue;
+    const Duration spent = std::chrono::steady_clock::now() - began;
+    if (spent < kShareOfATurn) continue;
+    if (!yields) turns_to_yield_ = std::min(spent / kWorthATurn, kMostTurnsYielded);
     wake_();
     break;
   }

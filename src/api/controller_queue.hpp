@@ -83,6 +83,7 @@ class ControllerQueue {
   std::uint64_t asked_ = 0;
   bool subscribed_ = false;
   bool was_held_back_ = false;
+  std::int64_t turns_to_yield_ = 0;  ///< while the controller is behind
 };
 
 }  // namespace corvane::api

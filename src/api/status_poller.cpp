@@ -91,7 +91,7 @@ void StatusPoller::look() {
     return survey;
   };
   controller_queue_.ask(question, [this](alarms::Survey survey) {
-    server_.after(alarms::kSurveyInterval, [this] { look(); });
+    server_.after(alarms::survey_interval(show_.nodes.size()), [this] { look(); });
     take(std::move(survey));
   });
 }

@@ -262,6 +262,9 @@ class ControllerApi {
   /// Whether a scene or a version of the show is on its way, and other work could make it miss its sample. Ask for
   /// nothing but mutes meanwhile. That lasts some milliseconds, or in a large plant for as long as it takes to send.
   virtual bool has_deadline() const = 0;
+
+  /// The nodes' reports are queueing for it, so long work should leave it time to read them.
+  virtual bool is_behind() const = 0;
   /// See Plant::lead_of_version().
   virtual Duration lead_of_version(Duration least) const = 0;
 

@@ -15,6 +15,10 @@ namespace {
 /// So that a flood on one leg cannot keep control from the other, or from its timers.
 constexpr std::size_t kBatch = 256;
 
+/// A controller's ring holds seconds of a large plant's reports. By this age each has been sent again, or been outdated,
+/// and to read it would only keep the controller that far behind.
+constexpr Duration kOldestReport = 1s;
+
 constexpr Duration kOverrunReportInterval = 1s;
 
 /// A memory port has no card, so this machine and the jack's path stand for one in the box's serial number.
@@ -118,10 +122,12 @@ void MemoryLeg::collect(std::span<const pollfd> polled, Turn& turn) {
     turn.departed(leg_, tag, stamps_.stamp(leg_, turn.stamp(at)));
   wire::FrameBuffer buffer;
   std::size_t taken = 0;
-  for (; taken < kBatch; ++taken) {
+  while (taken < kBatch) {
     const std::optional<ports::TimedFrame> arrival = reader.take(buffer, now);
     if (!arrival) break;
+    if (lanes_.empty() && now - arrival->at > kOldestReport) continue;
     take_arrival(*arrival, turn);
+    ++taken;
   }
   reader.commit();
   has_left_frames_ = taken == kBatch;

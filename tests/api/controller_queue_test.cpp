@@ -1,6 +1,8 @@
 // A mute passes the questions that wait for the controller.
 #include "api/controller_queue.hpp"
 
+#include <thread>
+
 #include "control/desk_fixture.hpp"
 
 namespace corvane::api {
@@ -64,6 +66,30 @@ TEST_F(QuestionsThatWait, WaitForASceneThatHasItsSampleUnlessThatWouldHoldUpAMut
   add("mute", Urgency::mute);
   attend(4);
   EXPECT_THAT(served, ElementsAre("mute", "label", "unmute", "mute"));
+}
+
+TEST_F(QuestionsThatWait, LetAControllerThatIsBehindReadAfterALongOneButForMutes) {
+  const auto fall_behind = [&] {
+    const control::test::Model::Datagram& old = model.wiretap.front();
+    model.controller().desk->on_datagram(old.leg, old.bytes, model.controller().now() - 1s);
+  };
+  const auto ask_at_length = [&] {
+    queue.ask([](control::ControllerApi&) { return std::this_thread::sleep_for(10ms), 0; }, [](int) {});
+    attend(1);
+  };
+  ask_at_length();
+  add("label");
+  attend(1);
+  EXPECT_THAT(served, ElementsAre("label"));
+
+  fall_behind();
+  ask_at_length();
+  add("recall");
+  add("mute", Urgency::mute);
+  attend(10);
+  EXPECT_THAT(served, ElementsAre("label", "mute"));
+  attend(250);
+  EXPECT_THAT(served, ElementsAre("label", "mute", "recall"));
 }
 
 TEST_F(QuestionsThatWait, LeaveRoomForAMute) {

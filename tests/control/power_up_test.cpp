@@ -33,6 +33,19 @@ TEST_F(AControllerThatStarts, CallsTheBoxesTenTimesASecondUntilAllHaveAnswered) 
   EXPECT_EQ(beacons_in_a_second(), 2);
 }
 
+// Five of each a second, from thousands of racks, kept a controller too busy ever to answer.
+TEST_F(ARackThatStarts, RemindsAControllerThatDoesNotAnswerForOnlyASecond) {
+  model.controller().frozen = true;
+  model.node(0).reboot();
+  model.wiretap.clear();
+  model.run_for(1s);
+  EXPECT_GE(sent(model, 0, model.controller().id), 10);
+  model.run_for(1s);
+  model.wiretap.clear();
+  model.run_for(10s);
+  EXPECT_THAT(sent(model, 0, model.controller().id), testing::AllOf(testing::Ge(19), testing::Le(25)));
+}
+
 TEST(AFirstNight, WaitsForNoSyncOfARacksDiskOnceTheShowIsFounded) {
   Model model(small_plant(20));
   model.node(1).power_off();  // so that the controller must listen

@@ -56,7 +56,8 @@ Controller::Controller(ControllerSettings settings, std::uint64_t entropy, Outle
       role_(parts(), events_, entropy, std::bind_front(&Controller::run_long_work, this)) {
   transport_.pace_long_messages();
   transport_.pass_over(
-      [this](Uid from, std::uint64_t digest) { return term() && term()->receivers().has_status(from, digest); });
+      [this](Uid from, std::uint64_t digest) { 
+    return term() && (term()->receivers().has_status(from, digest) || term()->show().boxes().has_report(from, digest)); });
   key_server_.run(now_());
 }
 
@@ -96,6 +97,11 @@ std::size_t Controller::mute_ahead(const Request& request, std::optional<ShowVer
 }
 
 bool Controller::has_deadline() const { return term() && term()->has_deadline(now_()); }
+
+bool Controller::is_behind() const {
+  constexpr Duration kLongLag = 100ms;
+  return router_.lag() >= kLongLag;
+}
 
 bool Controller::has_muted_ahead(const Request& request) const {
   if (!term()) return false;

@@ -57,6 +57,7 @@ class Controller final : public ControllerApi {
   void run_long_work_with(LongWorkRunner runner) override { bypass_.set_runner(std::move(runner)); }
   void run_long_work(const std::function<void()>& work) const override;
   bool has_deadline() const override;
+  bool is_behind() const override;
   Duration lead_of_version(Duration least) const override { return show_.plant().lead_of_version(least); }
   std::optional<Reply> reply(std::string_view id) const override;
   bool has_stored(std::string_view id) const override;

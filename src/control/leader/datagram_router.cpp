@@ -68,7 +68,7 @@ bool DatagramRouter::hear_box(Leg leg, Delivery& delivery, LocalTime arrived) {
   if (beacons_.calls_nodes() && term->show().boxes().all().empty()) beacons_.hurry();
   // If spares are all that a leader hears, it must lead for long enough to give them their places.
   role_.note_node(arrived);
-  return term->show().hear(leg, delivery.signer, std::move(*report), arrived);
+  return term->show().hear(leg, delivery.signer, std::move(*report), delivery.digest, arrived);
 }
 
 bool DatagramRouter::hear_member(Leg leg, Delivery& delivery, LocalTime arrived) {

@@ -54,19 +54,22 @@ void Freshness::note_cut_off(bool may_have_rival, bool is_cut_off, LocalTime now
   if (is_cut_off) doubt_the_silent(now);
 }
 
-void Freshness::note_lost_rival(LocalTime now) { beyond_a_split_.merge(doubt_the_silent(now)); }
+void Freshness::note_lost_rival(LocalTime now) {
+  const std::vector<Uid> silent = doubt_the_silent(now);
+  beyond_a_split_.insert(silent.begin(), silent.end());
+}
 
-std::set<Uid> Freshness::doubt_the_silent(LocalTime now) {
+std::vector<Uid> Freshness::doubt_the_silent(LocalTime now) {
   constexpr Duration kBetweenReviews = 100ms;
   constexpr Duration kSoonestTakeover = 1700ms;
-  std::set<Uid> silent;
+  std::vector<Uid> silent;
   if (now < contact_review_at_) return silent;
   contact_review_at_ = now + kBetweenReviews;
   for (auto& [uid, mirror] : mirrors_) {
     if (mirror.link().heard_since(contact_review_at_ - kSoonestTakeover)) continue;
     mirror.note_lost_contact();
     has_lost_contact_ |= mirror.may_have_changed_leader();
-    silent.insert(uid);
+    silent.push_back(uid);
   }
   return silent;
 }

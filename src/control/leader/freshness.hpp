@@ -67,7 +67,7 @@ class Freshness {
   std::string trouble() const;
 
  private:
-  std::set<Uid> doubt_the_silent(LocalTime now);
+  std::vector<Uid> doubt_the_silent(LocalTime now);
 
   Mirrors& mirrors_;
   LocalTime opened_;

@@ -24,6 +24,7 @@ struct Box {
   LocalTime heard;
   LocalTime steady_since;          ///< it has missed no report since then
   const Member* member = nullptr;  ///< the node that it fills, which may be a removed one
+  std::uint64_t digest = 0;        ///< of the message that brought the report
 
   ShowId runs() const { return id_of(report.runs()); }
   bool has_place() const { return member && !member->removed; }
@@ -41,7 +42,9 @@ class BoxDirectory {
   void index_members();
 
   /// Null if the report is an old one, or if there are too many strangers.
-  const Box* hear(ControlTransport::Signer signer, proto::ShowReport&& report, LocalTime now);
+  const Box* hear(ControlTransport::Signer signer, proto::ShowReport&& report, std::uint64_t digest, LocalTime now);
+  /// Whether that message is the other leg's copy of the box's last report.
+  bool has_report(Holder box, std::uint64_t digest) const;
 
   const std::map<Holder, Box>& all() const { return boxes_; }
   const Box* find(Holder box) const;

@@ -142,7 +142,9 @@ bool Distributor::add_version(const Box& box, proto::ShowDirective& directive) c
     return true;
   }
   directive.set_may_vote(!lacks_settings && report.withholds_vote() && handover_.waits_for().empty());
-  return lacks_copy || !report.answered() || report.stands_by() || directive.may_vote();
+  // A blank box would only report again, and the copies would wait behind a whole plant of those.
+  const bool awaits_answer = !report.answered() && box.runs().uid != 0;
+  return lacks_copy || awaits_answer || report.stands_by() || directive.may_vote();
 }
 
 std::optional<proto::ShowDirective> Distributor::directive_for(const Box& box) const {

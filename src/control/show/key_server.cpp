@@ -209,7 +209,7 @@ std::optional<KeyServer::Generations> KeyServer::wanted(LocalTime now) const {
   const Generation next = common > in_use_ && ring.find(common) ? common : in_use_;
   const auto first_kept = std::ranges::find(ring.generations, false, &KeyGeneration::retired);
   const Generation in_file = first_kept == ring.generations.end() ? next : std::min(first_kept->number, next);
-  const Generation oldest = have_all_saved(next, now) ? next : in_file;
+  const Generation oldest = in_file == next || have_all_saved(next, now) ? next : in_file;
   if (!ring.find(next)) return std::nullopt;
   if (next == in_use_ && oldest <= std::max(oldest_accepted_, ring.oldest().number)) return std::nullopt;
   return Generations{next, std::max(oldest, oldest_accepted_), mark_of(*ring.find(next))};

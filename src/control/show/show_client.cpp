@@ -10,7 +10,9 @@ namespace corvane::control {
 namespace {
 
 constexpr Duration kReportInterval = 1s;
-constexpr Duration kReminderInterval = 200ms;  // until a controller has answered
+/// Until a controller has answered. One that has not done so by then may be swamped, and is reminded no more.
+constexpr Duration kReminderInterval = 200ms;
+constexpr int kMostReminders = 5;
 /// A leader answers each contested report, so on a network that copies datagrams the answers would multiply.
 constexpr Duration kBetweenAnswers = 5ms;
 constexpr Duration kSaveRetry = 500ms;
@@ -56,6 +58,7 @@ void ShowClient::set_controllers(std::vector<Uid> controllers) { controllers_ = 
 
 void ShowClient::prompt(LocalTime now) {
   report_at_ = std::min(report_at_, now + from_seconds(random_.uniform() * seconds(kLongestReaction)));
+  reminders_ = 0;
   stirred_ = true;
 }
 
@@ -286,7 +289,9 @@ LocalTime ShowClient::attend(LocalTime now) {
     for (const Uid controller : controllers_) transport_.send(controller, message_);
     report().clear_chunk();
     reported_at_ = now;
-    const Duration interval = report().answered() || report().stands_by() ? kReportInterval : kReminderInterval;
+    const bool reminds = !report().answered() && !report().stands_by() && reminders_ < kMostReminders;
+    reminders_ += reminds && !controllers_.empty() ? 1 : 0;
+    const Duration interval = reminds ? kReminderInterval : kReportInterval;
     report_at_ = now + from_seconds(seconds(interval) * (1 - random_.uniform() / 4));
     if (controllers_.empty()) report_at_ = LocalTime::never();
   }

@@ -168,6 +168,7 @@ class ShowClient {
   bool stirred_ = true;
   bool owes_report_ = true;
   LocalTime report_at_ = LocalTime::never();
+  int reminders_ = 0;  ///< since a controller last started
   LocalTime reported_at_;
   LocalTime due_;
 };

@@ -13,7 +13,8 @@ namespace corvane::control {
 namespace {
 
 constexpr Duration kReviewInterval = 100ms;
-/// A review reads every box, so a large plant's routine news is gathered for this long for each 250 boxes.
+/// A review reads every box, so a large plant's routine news is gathered for this long for each 250 boxes, and
+/// for longer while the leader is behind with its reading.
 constexpr Duration kGathering = 500us;
 /// A leader that is alone begins a round for each keeper with a higher promise, and for each version that it fetches.
 constexpr int kMostRoundsAlone = 16;
@@ -399,7 +400,7 @@ void ShowLeader::note_troubles(const Box& box, LocalTime now) {
   if (box.member->is_keeper && !box.was_given_a_disk()) troubles.count(keeper, box.member->uid, now);
 }
 
-bool ShowLeader::hear(Leg leg, ControlTransport::Signer signer, proto::ShowReport&& report, LocalTime now) {
+bool ShowLeader::hear(Leg leg, ControlTransport::Signer signer, proto::ShowReport&& report, std::uint64_t digest, LocalTime now) {
   const Member* member = boxes_.member_for(report);
   const Uid node = member && !member->removed ? member->uid : 0;
   DuplicateDetector::Verdict verdict = duplicates_.judge(signer.holder, report, now);
@@ -414,13 +415,13 @@ bool ShowLeader::hear(Leg leg, ControlTransport::Signer signer, proto::ShowRepor
   const std::unique_ptr<proto::Copy> chunk(report.release_chunk());
   const Box* box = boxes_.find(signer.holder);
   const bool has_progressed = chunk || !box || !box->is_in_reach(now) || state_of(box->report) != state_of(report);
-  box = boxes_.hear(signer, std::move(report), now);
+  box = boxes_.hear(signer, std::move(report), digest, now);
   if (!box) return true;
-  const auto is_known = [&](const ShowId& theirs) { return theirs.version == 0 || theirs == id(); };
+  const auto is_known = [&](const ShowId& theirs) { return theirs.version == 0 || relation(theirs) <= Relation::behind; };
   const bool is_routine = !chunk && box->has_place() && !box->member->is_keeper && is_known(box->runs()) &&
                           is_known(id_of(box->report.copy().version()));
   const Duration gathering = is_routine ? std::ssize(boxes_.all()) / 250 * kGathering : 0ns;
-  if (has_progressed && gathering > 0ns) review_at_ = std::min(review_at_, now + gathering);
+  if (has_progressed && gathering > 0ns) review_at_ = std::min(review_at_, std::max(now, now_ + lag_) + gathering);
   is_stirred_ |= has_progressed && gathering == 0ns;
   distributor_.hear(*box, has_progressed, now);
   if (is_founded()) latest_.hear(*box, id());

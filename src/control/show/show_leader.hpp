@@ -45,10 +45,10 @@ class ShowLeader {
   ~ShowLeader() { context_.key_server.stop_serving(); }
 
   /// False for a second box of the same name, whose address must not be taken for the first's.
-  bool hear(Leg leg, ControlTransport::Signer signer, proto::ShowReport&& report, LocalTime now);
+  bool hear(Leg leg, ControlTransport::Signer signer, proto::ShowReport&& report, std::uint64_t digest, LocalTime now);
   void hear(Uid node, const StatusReport& report, LocalTime now) { switches_.hear(node, report.saved_settings, now); }
   void note_table(Uid device) { latest_.note_table(device); }
-  void set_lag(Duration lag) { distributor_.set_lag(lag); }
+  void set_lag(Duration lag) { distributor_.set_lag(lag_ = lag); }
   LocalTime run(LocalTime now);
   /// In place of run(). It keeps the views up to date, and changes nothing.
   LocalTime stand_by(LocalTime now);
@@ -138,6 +138,7 @@ class ShowLeader {
   Context context_;
   Host& host_;
   LocalTime now_;  ///< of the last turn
+  Duration lag_{};  ///< see ReadingLag
   Random random_;
   BoxDirectory boxes_;
   Register register_;

@@ -26,6 +26,8 @@ constexpr Duration kStormLasts = 2s;
 constexpr Duration kHealthInterval = 1s;
 /// While it is unconfirmed, or has incidents that no controller has taken.
 constexpr Duration kReminderInterval = 200ms;
+/// A controller that has not confirmed it by then is away or swamped. It polls by itself, and reminders would add to that.
+constexpr Duration kAwaitsConfirmation = 1s;
 /// A status lists every route, so each that tells of a switch is paid for with this much time for each. Then neither
 /// end's work grows with the routes, however many edits come. A few may go on credit.
 constexpr Duration kRouteCosts = 50us;
@@ -95,7 +97,10 @@ LocalTime HealthReporter::note_gaps(LocalTime now) {
 }
 
 LocalTime HealthReporter::run(LocalTime now, const std::optional<Timeline>& clock) {
-  if (!next_health_) next_health_ = now + from_seconds(phase_ * seconds(kHealthInterval));
+  if (!next_health_) {
+    next_health_ = now + from_seconds(phase_ * seconds(kHealthInterval));
+    reminders_end_ = now + kAwaitsConfirmation;
+  }
   if (now >= storm_ends_) incidents.is_in_storm = incidents.is_being_taken = false;
   LocalTime flush_due = flush_at_;
   if (now >= flush_at_) {
@@ -106,7 +111,7 @@ LocalTime HealthReporter::run(LocalTime now, const std::optional<Timeline>& cloc
     if (save_gaps_at_ != LocalTime::never()) save_gaps_at_ = std::min(save_gaps_at_, flush_due);
   }
   const auto next_report = [&] {
-    const bool reminds = !status().confirmed || incidents.has_incidents();
+    const bool reminds = (!status().confirmed && now < reminders_end_) || incidents.has_incidents();
     return reminds ? std::min({*next_health_, last_report_ + kReminderInterval, tell_gaps_at_, flush_due})
                    : *next_health_;
   };
