@@ -13,6 +13,9 @@ using show::MachineId;
 
 constexpr double kCoresOfAnIdleNode = 0.0045;
 
+/// A controller reads every node's reports, and at ten sites has no core to spare. See journal/swamped-controller.md.
+constexpr double kCoresToControlANode = 0.0004;
+
 // In seconds of a core. They are for a packet on both legs, with its copies in the machine's switches.
 constexpr double kToReceive = 2.5e-6;
 constexpr double kToSend = 3 * kToReceive;
@@ -41,6 +44,10 @@ Result<> check_machine(const show::Machine& machine, double nodes_cores, const T
 
 std::vector<double> cores_of_nodes(const show::Show& show) {
   std::vector<double> cores(show.nodes.size(), kCoresOfAnIdleNode);
+  for (NodeId node = 0; node < cores.size(); ++node) {
+    if (show.nodes[node].role == show::Role::controller)
+      cores[node] += kCoresToControlANode * static_cast<double>(cores.size());
+  }
   for (const show::Stream& stream : show.streams) {
     if (!stream.removed) cores[stream.sender] += kToSend * show::load_of(stream.media).packets_per_second;
   }

@@ -71,7 +71,7 @@ TEST_F(QuestionsThatWait, WaitForASceneThatHasItsSampleUnlessThatWouldHoldUpAMut
 TEST_F(QuestionsThatWait, LetAControllerThatIsBehindReadAfterALongOneButForMutes) {
   const auto fall_behind = [&] {
     const control::test::Model::Datagram& old = model.wiretap.front();
-    model.controller().desk->on_datagram(old.leg, old.bytes, model.controller().now() - 1s);
+    model.controller().desk.value().on_datagram(old.leg, old.bytes, model.controller().now() - 1s);
   };
   const auto ask_at_length = [&] {
     queue.ask([](control::ControllerApi&) { return std::this_thread::sleep_for(10ms), 0; }, [](int) {});

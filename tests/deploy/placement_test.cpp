@@ -63,6 +63,15 @@ controller = [{ name = "control" }]
       .value();
 }
 
+TEST(Placement, TheControllerOfALargePlantHasMostOfAMachine) {
+  const show::Show show = show_with(R"(device = [{ name = "amp-{1..3000}", kind = "amplifier" }])");
+  const show::Machines machines = show::parse_machines(R"(machine = [{ name = "m{1..12}", cores = 4 }])").value();
+  const NodeId controller = show::find_node(show, "control").value();
+  const Placement placement = place(show, machines).value();
+  for (const std::vector<NodeId>& nodes : placement)
+    EXPECT_EQ(nodes.size() < 50, std::ranges::count(nodes, controller) > 0) << nodes.size();
+}
+
 TEST(TrunkLoads, AStreamCrossesEachTrunkOnceOnItsWayAndNoOther) {
   const show::Show show = show_with(R"(
 device = [{ name = "box", kind = "stage-box" }, { name = "amp-{1..3}", kind = "amplifier" }]

@@ -1,0 +1,44 @@
+// The first start of a plant whose boxes have nothing but their names and keys.
+#include <set>
+
+#include "patch_files/running_plant.hpp"
+
+namespace corvane::patch_files::test {
+namespace {
+
+// Thousands of empty directives, and the reports that answered them, once held the copies up for good.
+TEST(ABlankBox, IsSentNothingWhileOthersAreGivenTheCopies) {
+  RunningPlant plant(parsed(R"(
+    name = "Tour"
+    switch = [{ name = "core" }]
+    grandmaster = [{ name = "gm", switch = "core" }]
+    controller = [{ name = "control", switch = "core" }]
+    device = [{ name = "box-{1..40}", kind = "stage-box", switch = "core", outputs = 2 }])"));
+  using Model = control::test::Model;
+  Model& model = plant.model;
+  const NodeId controller = model.controller().id;
+  model.real().boxes_have_files = false;
+  for (NodeId id = 0; id <= controller; ++id) {
+    model.node(id).power_off();
+    model.node(id).disk.contents.clear();
+    model.node(id).power_on();
+  }
+  model.is_lost = [&](const Model::Datagram& it) { return it.from == controller && it.bytes.size() > 400; };
+  model.run_for(2s);
+  model.wiretap.clear();
+  model.run_for(2s);
+  std::set<NodeId> directed;
+  for (const Model::Datagram& it : model.wiretap) {
+    if (it.from == controller && control::ControlTransport::recipient_of(it.bytes) == model.node(it.to).box.value().address())
+      directed.insert(it.to);
+  }
+  EXPECT_GE(directed.size(), 16);
+  EXPECT_LE(directed.size(), 24);
+
+  model.is_lost = nullptr;
+  model.run_for(2s);
+  for (NodeId id = 0; id < controller; ++id) EXPECT_TRUE(model.node(id).box.value().is_answered()) << id;
+}
+
+}  // namespace
+}  // namespace corvane::patch_files::test
