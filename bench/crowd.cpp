@@ -1,9 +1,10 @@
 // Plays the control plane of every box of a show to one real controller, so that one host can load it with ten sites.
 //
-//   crowd SHOW KEY_FILE JACKS SECONDS        and then: corvane controller --red JACKS/red --blue JACKS/blue ...
+//   crowd SHOW KEY_FILE JACKS SECONDS [SILENT_FROM]      and then: corvane controller --red JACKS/red --blue JACKS/blue ...
 //
 // The boxes start blank. They are the product's own clients, with no media and no PTP: every stream arrives, and all
 // have show time once a grandmaster has its settings. It prints how far they are each second.
+// From the second SILENT_FROM on, every route has nothing but gaps.
 #include <fmt/core.h>
 
 #include <random>
@@ -45,6 +46,7 @@ struct Hall {
   LocalTime time_from = LocalTime::never();
   Duration calendar_ahead =
       std::chrono::system_clock::now().time_since_epoch() + 37s - Duration{native::machine_now().ns};
+  LocalTime silent_from = LocalTime::never();
   std::uint64_t sent = 0;
   std::uint64_t received = 0;
 };
@@ -98,7 +100,8 @@ class CrowdBox final : private Playout {
     LocalTime due = box_.run(hall_.now);
     if (routes_) {
       if (routes_desk_.take_sync()) routes_->on_committed();
-      routes_->status().health.clock = clock_status();
+      routes_->incident_log().note_clock(clock_status());
+      if (hall_.now >= hall_.silent_from) due = std::min(due, note_gaps());
       due = std::min(due, routes_->run(hall_.now, hall_.clock()));
     }
     if (hall_.now >= report_at_) report();
@@ -121,11 +124,22 @@ class CrowdBox final : private Playout {
         it.uid, {controller_}, it.outputs, it.file_routes, it.show, box_.is_saved() ? it.show.version : 0, it.name};
     if (routes_) return routes_->reconfigure(settings);
     routes_.emplace(settings, random_.next(), routes_desk_, static_cast<Playout&>(*this)).on_opened({});
+    for (const Leg leg : kLegs) routes_->incident_log().note_carrier(leg, true);
   }
 
   timing::ClockStatus clock_status() const {
     if (!hall_.clock()) return {};
     return {.reason = timing::Reason::bound_too_wide, .bound = 1ms, .grandmaster = 1, .source = 0};
+  }
+
+  /// Returns when it next has some.
+  LocalTime note_gaps() {
+    constexpr std::uint32_t kPackets = 50;
+    if (hall_.now < gaps_at_) return gaps_at_;
+    for (const media::RouteStats& route : routes_->status().health.routes)
+      routes_->incident_log().note_gap({.output = route.output, .stream = route.stream, .first = missed_, .packets = kPackets});
+    missed_ += kPackets;
+    return gaps_at_ = hall_.now + kPackets * 1ms;
   }
 
   void answer(const Order& challenge) {
@@ -141,11 +155,8 @@ class CrowdBox final : private Playout {
 
   void prepare(std::span<const media::Route> /*routes*/) override {}
   media::SampleTime patch(std::span<const media::Route> routes, media::SampleTime from) override {
-    Health& health = routes_->status().health;
-    health.carrier = {true, true};
-    health.routes.clear();
     for (const media::Route& route : routes)
-      health.routes.push_back({.output = route.output, .stream = route.stream.id, .played = 100'000});
+      routes_->incident_log().note_stats({.output = route.output, .stream = route.stream.id, .played = 100'000});
     return patched_from_ = std::max(from, stamp());
   }
   void begin_regardless(const media::Route& /*route*/) override {}
@@ -167,6 +178,8 @@ class CrowdBox final : private Playout {
   std::uint64_t controllers_life_ = 0;
   std::optional<RouteClient> routes_;
   media::SampleTime patched_from_;
+  media::PacketNumber missed_ = 0;
+  LocalTime gaps_at_;
   std::optional<ControlTransport> reports_;
   StatusReport report_;
   LocalTime report_at_ = LocalTime::never();
@@ -187,6 +200,8 @@ class Crowd {
   void plug_in(Leg leg, ports::Jack& jack) {
     if (auto link = jack.accept(); link && *link) hall_.links[leg] = std::move(*link);
   }
+
+  void fall_silent_at(TrueTime time) { hall_.silent_from = {time.ns}; }
 
   void take_turn() {
     if (!hall_.links.red || !hall_.links.blue) return;
@@ -244,6 +259,7 @@ Result<> run(char** words) {
     jacks[leg] = std::move(*jack);
   }
   const TrueTime began = native::machine_now();
+  if (words[5] != nullptr) crowd.fall_silent_at(began + 1s * std::stoi(words[5]));
   for (Duration next = 1s; next <= 1s * std::stoi(words[4]); std::this_thread::sleep_for(1ms)) {
     for (const Leg leg : kLegs) crowd.plug_in(leg, *jacks[leg]);
     crowd.take_turn();
@@ -257,7 +273,7 @@ Result<> run(char** words) {
 
 int main(int count, char** words) {
   const corvane::Result<> ran =
-      count == 5 ? corvane::control::run(words) : corvane::fail("usage: crowd SHOW KEY_FILE JACKS SECONDS");
+      count == 5 || count == 6 ? corvane::control::run(words) : corvane::fail("usage: crowd SHOW KEY_FILE JACKS SECONDS [SILENT_FROM]");
   if (!ran) fmt::print(stderr, "crowd: {}\n", ran.error().message);
   return ran ? 0 : 2;
 }

@@ -24,7 +24,7 @@ class FeedSendersOfAPlant : public testing::Test {
     report.set_sequence(++sequence);
     report.set_box("box");
     *report.mutable_feed_senders() = list_of({{feed, bound}});
-    boxes.hear({holder_of("box")}, std::move(report), {});
+    boxes.hear({holder_of("box")}, std::move(report), 0, {});
     if (const auto learnt = newly_learnt_senders(version, show, boxes))
       *version.mutable_feed_senders() = list_of(*learnt);
     EXPECT_FALSE(newly_learnt_senders(version, show, boxes)) << "it would make versions for ever";

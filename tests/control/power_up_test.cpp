@@ -46,6 +46,16 @@ TEST_F(ARackThatStarts, RemindsAControllerThatDoesNotAnswerForOnlyASecond) {
   EXPECT_THAT(sent(model, 0, model.controller().id), testing::AllOf(testing::Ge(19), testing::Le(25)));
 }
 
+TEST_F(ARackThatStarts, LikewiseRemindsOfGapsThatNoControllerTakes) {
+  model.controller().frozen = true;
+  media::PacketNumber next = 0;
+  model.on_tick = [&] { model.node(0).agent.value().incident_log().note_gap({.first = next++, .packets = 1}); };
+  model.run_for(3s);
+  model.wiretap.clear();
+  model.run_for(10s);
+  EXPECT_LE(sent(model, 0, model.controller().id), 40);
+}
+
 TEST(AFirstNight, WaitsForNoSyncOfARacksDiskOnceTheShowIsFounded) {
   Model model(small_plant(20));
   model.node(1).power_off();  // so that the controller must listen
