@@ -173,3 +173,5 @@ Their estimates had probably wandered by half of the bound, which is the alarm's
 **Declared beforehand.** No `grace`, and no machine is swapped for being slow. A gap is *away from the probe's stalls* if no path or core was over half of the latency late within 2 s of it.
 Ten sites get 48 machines of 8 cores, since ten times Stenholt's load is half of those, and the fullest must hold its nodes' show files in memory. Their MTU is 60,000, since the hubs plan more than these tunnels carry at 1,500.
 The scripts are first tried on four small machines.
+
+**A further question,** after a scene that crossed the sites had overloaded the hubs: with a scene that the trunks can carry, and storms of gaps paced, do the five events pass, and does the controller come back after a storm?
