@@ -1,6 +1,7 @@
 // Plays the control plane of every box of a show to one real controller, so that one host can load it with ten sites.
 //
-//   crowd SHOW KEY_FILE JACKS SECONDS [SILENT_FROM]      and then: corvane controller --red JACKS/red --blue JACKS/blue ...
+//   crowd SHOW KEY_FILE JACKS SECONDS [SILENT_FROM]      and then: corvane controller --red JACKS/red --blue JACKS/blue
+//   ...
 //
 // The boxes start blank. They are the product's own clients, with no media and no PTP: every stream arrives, and all
 // have show time once a grandmaster has its settings. It prints how far they are each second.
@@ -137,7 +138,8 @@ class CrowdBox final : private Playout {
     constexpr std::uint32_t kPackets = 50;
     if (hall_.now < gaps_at_) return gaps_at_;
     for (const media::RouteStats& route : routes_->status().health.routes)
-      routes_->incident_log().note_gap({.output = route.output, .stream = route.stream, .first = missed_, .packets = kPackets});
+      routes_->incident_log().note_gap(
+          {.output = route.output, .stream = route.stream, .first = missed_, .packets = kPackets});
     missed_ += kPackets;
     return gaps_at_ = hall_.now + kPackets * 1ms;
   }
@@ -216,10 +218,11 @@ class Crowd {
   }
 
   void print(Duration elapsed) {
-    fmt::print("{:.0f} s: of {} boxes, {} have settings and {} their tables; {} datagrams to the controller, {} from it\n",
-               seconds(elapsed), boxes_.size(), std::ranges::count_if(boxes_, &CrowdBox::has_settings),
-               std::ranges::count_if(boxes_, &CrowdBox::is_confirmed), std::exchange(hall_.sent, 0),
-               std::exchange(hall_.received, 0));
+    fmt::print(
+        "{:.0f} s: of {} boxes, {} have settings and {} their tables; {} datagrams to the controller, {} from it\n",
+        seconds(elapsed), boxes_.size(), std::ranges::count_if(boxes_, &CrowdBox::has_settings),
+        std::ranges::count_if(boxes_, &CrowdBox::is_confirmed), std::exchange(hall_.sent, 0),
+        std::exchange(hall_.received, 0));
     std::fflush(stdout);
   }
 
@@ -233,7 +236,8 @@ class Crowd {
       ++hall_.received;
       const wire::Ipv4 to = frame->datagram.destination.address;
       const std::size_t first = to.is_multicast() ? 0 : to.bits - address_of(1, leg).bits;
-      for (std::size_t box = first; box < std::min(boxes_.size(), to.is_multicast() ? boxes_.size() : first + 1); ++box) {
+      for (std::size_t box = first; box < std::min(boxes_.size(), to.is_multicast() ? boxes_.size() : first + 1);
+           ++box) {
         boxes_[box].hear(leg, frame->datagram.payload);
         due_[box] = {};
       }
@@ -272,8 +276,9 @@ Result<> run(char** words) {
 }  // namespace corvane::control
 
 int main(int count, char** words) {
-  const corvane::Result<> ran =
-      count == 5 || count == 6 ? corvane::control::run(words) : corvane::fail("usage: crowd SHOW KEY_FILE JACKS SECONDS [SILENT_FROM]");
+  const corvane::Result<> ran = count == 5 || count == 6
+                                    ? corvane::control::run(words)
+                                    : corvane::fail("usage: crowd SHOW KEY_FILE JACKS SECONDS [SILENT_FROM]");
   if (!ran) fmt::print(stderr, "crowd: {}\n", ran.error().message);
   return ran ? 0 : 2;
 }

@@ -6,8 +6,8 @@ namespace {
 /// However many clients ask, the protocol gets its turn.
 constexpr Duration kShareOfATurn = 500us;
 
-/// An errand cannot be cut short. So a controller that is behind is then left to read, for a turn for each so much of it.
-/// Such a turn takes about three times that.
+/// An errand cannot be cut short. So a controller that is behind is then left to read, for a turn for each so much of
+/// it. Such a turn takes about three times that.
 constexpr Duration kWorthATurn = 1ms;
 constexpr std::int64_t kMostTurnsYielded = 250;
 

@@ -60,7 +60,8 @@ Exit print_next_steps(const deploy::Deployment& deployment, const std::filesyste
     const std::size_t nodes = deployment.placement[machine].size();
     fmt::print("{}: {} node{}", (out / deployment.machines.list[machine].name).string(), nodes, nodes == 1 ? "" : "s");
     if (has_trunks)
-      fmt::print(", {:.0f} Mb/s out and {:.0f} in", std::abs(loads.of(machine).bits_out) / 1e6, std::abs(loads.of(machine).bits_in) / 1e6);
+      fmt::print(", {:.0f} Mb/s out and {:.0f} in", std::abs(loads.of(machine).bits_out) / 1e6,
+                 std::abs(loads.of(machine).bits_in) / 1e6);
     fmt::print("\n");
   }
   fmt::print(

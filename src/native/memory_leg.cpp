@@ -15,8 +15,8 @@ namespace {
 /// So that a flood on one leg cannot keep control from the other, or from its timers.
 constexpr std::size_t kBatch = 256;
 
-/// A controller's ring holds seconds of a large plant's reports. By this age each has been sent again, or been outdated,
-/// and to read it would only keep the controller that far behind.
+/// A controller's ring holds seconds of a large plant's reports. By this age each has been sent again, or been
+/// outdated, and to read it would only keep the controller that far behind.
 constexpr Duration kOldestReport = 1s;
 
 constexpr Duration kOverrunReportInterval = 1s;

@@ -29,7 +29,8 @@ TEST(ABlankBox, IsSentNothingWhileOthersAreGivenTheCopies) {
   model.run_for(2s);
   std::set<NodeId> directed;
   for (const Model::Datagram& it : model.wiretap) {
-    if (it.from == controller && control::ControlTransport::recipient_of(it.bytes) == model.node(it.to).box.value().address())
+    if (it.from == controller &&
+        control::ControlTransport::recipient_of(it.bytes) == model.node(it.to).box.value().address())
       directed.insert(it.to);
   }
   EXPECT_GE(directed.size(), 16);

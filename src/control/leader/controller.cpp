@@ -55,9 +55,9 @@ Controller::Controller(ControllerSettings settings, std::uint64_t entropy, Outle
       show_(with_long_compiles(std::move(settings)), transport_, key_server_, directory_),
       role_(parts(), events_, entropy, std::bind_front(&Controller::run_long_work, this)) {
   transport_.pace_long_messages();
-  transport_.pass_over(
-      [this](Uid from, std::uint64_t digest) { 
-    return term() && (term()->receivers().has_status(from, digest) || term()->show().boxes().has_report(from, digest)); });
+  transport_.pass_over([this](Uid from, std::uint64_t digest) {
+    return term() && (term()->receivers().has_status(from, digest) || term()->show().boxes().has_report(from, digest));
+  });
   key_server_.run(now_());
 }
 

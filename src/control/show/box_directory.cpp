@@ -37,7 +37,8 @@ const Member* BoxDirectory::member_for(const proto::ShowReport& report) const {
   return report.is_grandmaster() == (found->second->role == Member::Role::grandmaster) ? found->second : nullptr;
 }
 
-const Box* BoxDirectory::hear(ControlTransport::Signer signer, proto::ShowReport&& report, std::uint64_t digest, LocalTime now) {
+const Box* BoxDirectory::hear(ControlTransport::Signer signer, proto::ShowReport&& report, std::uint64_t digest,
+                              LocalTime now) {
   const Member* member = member_for(report);
   const bool is_new = !boxes_.contains(signer.holder);
   if (is_new && !member && boxes_.size() >= by_box_.size() + kMostStrangers) return nullptr;
@@ -46,7 +47,8 @@ const Box* BoxDirectory::hear(ControlTransport::Signer signer, proto::ShowReport
   if (!first_heard_ || now - last_heard_ >= kListening) silence_ended_ = now;
   if (!first_heard_) first_heard_ = now;
   last_heard_ = now;
-  box = {std::move(report), signer, now, is_new || now - box.heard >= kListening ? now : box.steady_since, member, digest};
+  box = {
+      std::move(report), signer, now, is_new || now - box.heard >= kListening ? now : box.steady_since, member, digest};
   if (!box.has_place()) placeless_.insert(signer.holder);
   return &box;
 }

@@ -400,7 +400,8 @@ void ShowLeader::note_troubles(const Box& box, LocalTime now) {
   if (box.member->is_keeper && !box.was_given_a_disk()) troubles.count(keeper, box.member->uid, now);
 }
 
-bool ShowLeader::hear(Leg leg, ControlTransport::Signer signer, proto::ShowReport&& report, std::uint64_t digest, LocalTime now) {
+bool ShowLeader::hear(Leg leg, ControlTransport::Signer signer, proto::ShowReport&& report, std::uint64_t digest,
+                      LocalTime now) {
   const Member* member = boxes_.member_for(report);
   const Uid node = member && !member->removed ? member->uid : 0;
   DuplicateDetector::Verdict verdict = duplicates_.judge(signer.holder, report, now);
@@ -417,7 +418,9 @@ bool ShowLeader::hear(Leg leg, ControlTransport::Signer signer, proto::ShowRepor
   const bool has_progressed = chunk || !box || !box->is_in_reach(now) || state_of(box->report) != state_of(report);
   box = boxes_.hear(signer, std::move(report), digest, now);
   if (!box) return true;
-  const auto is_known = [&](const ShowId& theirs) { return theirs.version == 0 || relation(theirs) <= Relation::behind; };
+  const auto is_known = [&](const ShowId& theirs) {
+    return theirs.version == 0 || relation(theirs) <= Relation::behind;
+  };
   const bool is_routine = !chunk && box->has_place() && !box->member->is_keeper && is_known(box->runs()) &&
                           is_known(id_of(box->report.copy().version()));
   const Duration gathering = is_routine ? std::ssize(boxes_.all()) / 250 * kGathering : 0ns;

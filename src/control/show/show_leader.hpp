@@ -137,7 +137,7 @@ class ShowLeader {
 
   Context context_;
   Host& host_;
-  LocalTime now_;  ///< of the last turn
+  LocalTime now_;   ///< of the last turn
   Duration lag_{};  ///< see ReadingLag
   Random random_;
   BoxDirectory boxes_;

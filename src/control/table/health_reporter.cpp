@@ -99,7 +99,8 @@ LocalTime HealthReporter::note_gaps(LocalTime now) {
       save_gaps_at_ = now;
     }
   }
-  return std::min({tell_gaps_at_, show_gaps_at_, save_gaps_at_, flush_at_, reminder_after(last_report_, gap_interval_, reminders_end_)});
+  return std::min({tell_gaps_at_, show_gaps_at_, save_gaps_at_, flush_at_,
+                   reminder_after(last_report_, gap_interval_, reminders_end_)});
 }
 
 LocalTime HealthReporter::run(LocalTime now, const std::optional<Timeline>& clock) {
@@ -120,7 +121,8 @@ LocalTime HealthReporter::run(LocalTime now, const std::optional<Timeline>& cloc
   }
   const auto next_report = [&] {
     if (status().confirmed && !incidents.has_incidents()) return *next_health_;
-    return std::min({*next_health_, reminder_after(last_report_, gap_interval_, reminders_end_), tell_gaps_at_, flush_due});
+    return std::min(
+        {*next_health_, reminder_after(last_report_, gap_interval_, reminders_end_), tell_gaps_at_, flush_due});
   };
   changed_ |= now >= std::min(tell_gaps_at_, tell_switch_at_);
   const bool is_asked = std::exchange(is_asked_, false);
@@ -144,7 +146,8 @@ LocalTime HealthReporter::run(LocalTime now, const std::optional<Timeline>& cloc
   if (is_report) last_report_ = now;
   last_status_ = now;
   show_gaps_at_ = LocalTime::never();
-  if (is_regular && !(incidents.is_in_storm && gap_interval_ > kStormInterval)) gap_interval_ = {};  // it lapses unless a controller is taking the gaps
+  if (is_regular && !(incidents.is_in_storm && gap_interval_ > kStormInterval))
+    gap_interval_ = {};  // it lapses unless a controller is taking the gaps
   for (const Uid controller : controllers) {
     Asker& asker = askers_[controller];
     const bool may_lead = controller == leader || controller == last_asker_ || !status().confirmed;
