@@ -7,9 +7,9 @@ namespace {
 constexpr Duration kShareOfATurn = 500us;
 
 /// An errand cannot be cut short. So a controller that is behind is then left to read, for a turn for each so much of
-/// it. Such a turn takes about three times that.
-constexpr Duration kWorthATurn = 1ms;
-constexpr std::int64_t kMostTurnsYielded = 250;
+/// it. Such a turn takes one to five times that.
+constexpr Duration kWorthATurn = 8ms;
+constexpr std::int64_t kMostTurnsYielded = 64;
 
 /// More than there can be connections, so only a flood of OSC reaches it. Mutes have as much room again.
 constexpr std::size_t kMostWaiting = 2048;

@@ -74,7 +74,7 @@ TEST_F(QuestionsThatWait, LetAControllerThatIsBehindReadAfterALongOneButForMutes
     model.controller().desk.value().on_datagram(old.leg, old.bytes, model.controller().now() - 1s);
   };
   const auto ask_at_length = [&] {
-    queue.ask([](control::ControllerApi&) { return std::this_thread::sleep_for(10ms), 0; }, [](int) {});
+    queue.ask([](control::ControllerApi&) { return std::this_thread::sleep_for(80ms), 0; }, [](int) {});
     attend(1);
   };
   ask_at_length();
@@ -88,7 +88,7 @@ TEST_F(QuestionsThatWait, LetAControllerThatIsBehindReadAfterALongOneButForMutes
   add("mute", Urgency::mute);
   attend(10);
   EXPECT_THAT(served, ElementsAre("label", "mute"));
-  attend(250);
+  attend(64);
   EXPECT_THAT(served, ElementsAre("label", "mute", "recall"));
 }
 
