@@ -15,9 +15,9 @@ namespace {
 /// So that a flood on one leg cannot keep control from the other, or from its timers.
 constexpr std::size_t kBatch = 256;
 
-/// A controller's ring holds seconds of a large plant's reports. By this age each has been sent again, or been
-/// outdated, and to read it would only keep the controller that far behind.
-constexpr Duration kOldestReport = 1s;
+/// A controller's ring holds seconds of a large plant's reports, and every answer would wait behind them all. So while
+/// it cannot empty the ring, it passes over those that are older than this. All are repeated.
+constexpr Duration kOldestInABacklog = 300ms;
 
 constexpr Duration kOverrunReportInterval = 1s;
 
@@ -105,7 +105,7 @@ TrueTime MemoryLeg::watch(std::vector<pollfd>& watched, Sleep sleep) {
 
 void MemoryLeg::collect(std::span<const pollfd> polled, Turn& turn) {
   ports::MemoryLink* link = plug_.link().get();
-  has_left_frames_ = false;
+  const bool sheds = std::exchange(has_left_frames_, false) && lanes_.empty();
   if (link == nullptr) {
     has_plug_news_ |= is_ready(polled, plug_.to_watch());
     return;
@@ -125,7 +125,7 @@ void MemoryLeg::collect(std::span<const pollfd> polled, Turn& turn) {
   while (taken < kBatch) {
     const std::optional<ports::TimedFrame> arrival = reader.take(buffer, now);
     if (!arrival) break;
-    if (lanes_.empty() && now - arrival->at > kOldestReport) continue;
+    if (sheds && now - arrival->at > kOldestInABacklog) continue;
     take_arrival(*arrival, turn);
     ++taken;
   }

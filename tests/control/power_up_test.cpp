@@ -33,27 +33,23 @@ TEST_F(AControllerThatStarts, CallsTheBoxesTenTimesASecondUntilAllHaveAnswered) 
   EXPECT_EQ(beacons_in_a_second(), 2);
 }
 
-// Five of each a second, from thousands of racks, kept a controller too busy ever to answer.
-TEST_F(ARackThatStarts, RemindsAControllerThatDoesNotAnswerForOnlyASecond) {
-  model.controller().frozen = true;
-  model.node(0).reboot();
-  model.wiretap.clear();
-  model.run_for(1s);
-  EXPECT_GE(sent(model, 0, model.controller().id), 10);
-  model.run_for(1s);
-  model.wiretap.clear();
-  model.run_for(10s);
-  EXPECT_THAT(sent(model, 0, model.controller().id), testing::AllOf(testing::Ge(19), testing::Le(25)));
-}
-
-TEST_F(ARackThatStarts, LikewiseRemindsOfGapsThatNoControllerTakes) {
-  model.controller().frozen = true;
-  media::PacketNumber next = 0;
-  model.on_tick = [&] { model.node(0).agent.value().incident_log().note_gap({.first = next++, .packets = 1}); };
-  model.run_for(3s);
-  model.wiretap.clear();
-  model.run_for(10s);
-  EXPECT_LE(sent(model, 0, model.controller().id), 40);
+// Five statuses a second from each of thousands of racks once kept a controller from ever answering the crew.
+TEST(ARackOfAVeryLargePlant, RemindsItsControllerOfGapsLessOften) {
+  const auto datagrams_in_four_seconds = [](std::size_t racks) {
+    Model model(small_plant(racks));
+    for (NodeId id = 1; id + 2 < racks; ++id) model.node(id).power_off();
+    model.is_lost = [&](const Model::Datagram& it) { return !model.node(it.to).has_power(); };
+    model.run_for(2s);
+    model.controller().frozen = true;
+    media::PacketNumber next = 0;
+    model.on_tick = [&] { model.node(0).agent.value().incident_log().note_gap({.first = next++, .packets = 1}); };
+    model.run_for(1s);
+    model.wiretap.clear();
+    model.run_for(4s);
+    return sent(model, 0, model.controller().id);
+  };
+  EXPECT_GE(datagrams_in_four_seconds(3), 24);
+  EXPECT_LE(datagrams_in_four_seconds(3000), 18);
 }
 
 TEST(AFirstNight, WaitsForNoSyncOfARacksDiskOnceTheShowIsFounded) {

@@ -7,7 +7,7 @@ namespace corvane::patch_files::test {
 namespace {
 
 // Thousands of empty directives, and the reports that answered them, once held the copies up for good.
-TEST(ABlankBox, IsSentNothingWhileOthersAreGivenTheCopies) {
+TEST(ABlankBox, IsSentNothingAndSaysLittleWhileOthersAreGivenTheCopies) {
   RunningPlant plant(parsed(R"(
     name = "Tour"
     switch = [{ name = "core" }]
@@ -33,6 +33,13 @@ TEST(ABlankBox, IsSentNothingWhileOthersAreGivenTheCopies) {
         control::ControlTransport::recipient_of(it.bytes) == model.node(it.to).box.value().address())
       directed.insert(it.to);
   }
+  NodeId idle = 0;
+  while (directed.contains(idle)) ++idle;
+  const auto is_report = [&](const Model::Datagram& it) {
+    return it.leg == Leg::red &&
+           control::ControlTransport::sender_of(it.bytes) == model.node(idle).box.value().address();
+  };
+  EXPECT_LE(std::ranges::count_if(model.wiretap, is_report), 3);
   EXPECT_GE(directed.size(), 16);
   EXPECT_LE(directed.size(), 24);
 

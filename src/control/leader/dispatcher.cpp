@@ -15,8 +15,9 @@ constexpr Duration kLongestBurst = 1ms;
 constexpr Duration kBetweenAdmissions = 20ms;
 /// For the leader's own work, and the receiver's answer.
 constexpr Duration kLeadForEachReceiver = 200us;
-/// About what a status with gaps and its Poll cost the leader, so that a storm at every device leaves it other time.
-constexpr Duration kStormIntervalForEachDevice = 150us;
+/// About what a status with gaps and its Poll cost the leader. A very large plant is paced by this before any storm,
+/// since a swamped leader could no longer tell it to be. See journal/swamped-controller.md.
+constexpr Duration kBetweenGapsOfTheFleet = 150us;
 constexpr std::int64_t kBytesOfAPart = 200;
 /// For the receiver to build its table, too.
 constexpr int kMarginOfLongParts = 3;
@@ -146,8 +147,8 @@ std::size_t Dispatcher::send_poll(Mirror& mirror, LocalTime now) {
   Poll poll = mirror.link().poll(now, lag_);
   poll.is_crowded = is_crowded_;
   poll.gap_interval = is_crowded_ ? 0ns : gap_pace_.interval();
-  if (poll.gap_interval >= kStormInterval)
-    poll.gap_interval = std::max(poll.gap_interval, kStormIntervalForEachDevice * std::ssize(mirrors_));
+  if (const Duration shared = kBetweenGapsOfTheFleet * std::ssize(mirrors_); shared > kStormInterval)
+    poll.gap_interval = shared;
   poll.catch_up = links_.catch_up_of(mirror);
   return sender_.send(mirror.device().uid, poll);
 }

@@ -10,7 +10,7 @@ namespace corvane::control {
 namespace {
 
 constexpr Duration kReportInterval = 1s;
-/// Until a controller has answered. One that has not done so by then may be swamped, and is reminded no more.
+/// Until a controller has answered. A blank box has no answer until the show's copies are saved, so it stops sooner.
 constexpr Duration kReminderInterval = 200ms;
 constexpr int kMostReminders = 5;
 /// A leader answers each contested report, so on a network that copies datagrams the answers would multiply.
@@ -289,8 +289,8 @@ LocalTime ShowClient::attend(LocalTime now) {
     for (const Uid controller : controllers_) transport_.send(controller, message_);
     report().clear_chunk();
     reported_at_ = now;
-    const bool reminds = !report().answered() && !report().stands_by() && reminders_ < kMostReminders;
-    reminders_ += reminds && !controllers_.empty() ? 1 : 0;
+    const bool reminds = !report().answered() && !report().stands_by() && (settings_ || reminders_ < kMostReminders);
+    reminders_ += reminds && !settings_ && !controllers_.empty() ? 1 : 0;
     const Duration interval = reminds ? kReminderInterval : kReportInterval;
     report_at_ = now + from_seconds(seconds(interval) * (1 - random_.uniform() / 4));
     if (controllers_.empty()) report_at_ = LocalTime::never();

@@ -26,18 +26,13 @@ constexpr Duration kStormLasts = 2s;
 constexpr Duration kHealthInterval = 1s;
 /// While it is unconfirmed, or has incidents that no controller has taken.
 constexpr Duration kReminderInterval = 200ms;
-/// A controller that has sent no Poll by then is away or swamped. It polls by itself, and reminders would add to that.
-constexpr Duration kRemindsFor = 1s;
 /// A status lists every route, so each that tells of a switch is paid for with this much time for each. Then neither
 /// end's work grows with the routes, however many edits come. A few may go on credit.
 constexpr Duration kRouteCosts = 50us;
 constexpr Duration kCredit = 200ms;
 
-/// In a storm, a large plant's leader asks for gaps more seldom.
-LocalTime reminder_after(LocalTime report, Duration gap_interval, LocalTime end) {
-  const LocalTime due = report + std::max(kReminderInterval, gap_interval);
-  return due < end ? due : LocalTime::never();
-}
+/// A very large plant's leader asks for gaps even more seldom than in a storm, and that goes for all reminders.
+Duration reminder_interval(Duration gap_interval) { return std::max(kReminderInterval, gap_interval); }
 
 }  // namespace
 
@@ -99,16 +94,11 @@ LocalTime HealthReporter::note_gaps(LocalTime now) {
       save_gaps_at_ = now;
     }
   }
-  return std::min({tell_gaps_at_, show_gaps_at_, save_gaps_at_, flush_at_,
-                   reminder_after(last_report_, gap_interval_, reminders_end_)});
+  return std::min(
+      {tell_gaps_at_, show_gaps_at_, save_gaps_at_, flush_at_, last_report_ + reminder_interval(gap_interval_)});
 }
 
 LocalTime HealthReporter::run(LocalTime now, const std::optional<Timeline>& clock) {
-  // A leader that polls an unconfirmed device repeats that by itself.
-  if (!next_health_ || (status().confirmed && (is_asked_ || !incidents.has_incidents())))
-    reminders_end_ = LocalTime::never();
-  if (reminders_end_ == LocalTime::never() && (!status().confirmed || incidents.has_incidents()))
-    reminders_end_ = now + kRemindsFor;
   if (!next_health_) next_health_ = now + from_seconds(phase_ * seconds(kHealthInterval));
   if (now >= storm_ends_) incidents.is_in_storm = incidents.is_being_taken = false;
   LocalTime flush_due = flush_at_;
@@ -120,9 +110,10 @@ LocalTime HealthReporter::run(LocalTime now, const std::optional<Timeline>& cloc
     if (save_gaps_at_ != LocalTime::never()) save_gaps_at_ = std::min(save_gaps_at_, flush_due);
   }
   const auto next_report = [&] {
-    if (status().confirmed && !incidents.has_incidents()) return *next_health_;
-    return std::min(
-        {*next_health_, reminder_after(last_report_, gap_interval_, reminders_end_), tell_gaps_at_, flush_due});
+    const bool reminds = !status().confirmed || incidents.has_incidents();
+    return reminds
+               ? std::min({*next_health_, last_report_ + reminder_interval(gap_interval_), tell_gaps_at_, flush_due})
+               : *next_health_;
   };
   changed_ |= now >= std::min(tell_gaps_at_, tell_switch_at_);
   const bool is_asked = std::exchange(is_asked_, false);
@@ -146,8 +137,8 @@ LocalTime HealthReporter::run(LocalTime now, const std::optional<Timeline>& cloc
   if (is_report) last_report_ = now;
   last_status_ = now;
   show_gaps_at_ = LocalTime::never();
-  if (is_regular && !(incidents.is_in_storm && gap_interval_ > kStormInterval))
-    gap_interval_ = {};  // it lapses unless a controller is taking the gaps
+  // A short one lapses unless a controller is taking the gaps.
+  if (is_regular && gap_interval_ <= kStormInterval) gap_interval_ = {};
   for (const Uid controller : controllers) {
     Asker& asker = askers_[controller];
     const bool may_lead = controller == leader || controller == last_asker_ || !status().confirmed;

@@ -73,7 +73,6 @@ class HealthReporter {
   bool are_gaps_taken_ = false;  ///< a Poll has just taken all that it had told, and later pieces have come meanwhile
   std::optional<LocalTime> next_health_;
   LocalTime last_report_;
-  LocalTime reminders_end_;
 
   std::uint64_t gaps_revision_ = 0;  ///< the log's, when it was last looked at
   bool disk_has_gaps_ = false;       ///< or may have
