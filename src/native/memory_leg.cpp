@@ -17,7 +17,7 @@ constexpr std::size_t kBatch = 256;
 
 /// A controller's ring holds seconds of a large plant's reports, and every answer would wait behind them all. So while
 /// it cannot empty the ring, it passes over those that are older than this. All are repeated.
-constexpr Duration kOldestInABacklog = 300ms;
+constexpr Duration kOldestInABacklog = 1s;
 
 constexpr Duration kOverrunReportInterval = 1s;
 
