@@ -1,4 +1,4 @@
-// The first start of a plant whose boxes have nothing but their names and keys.
+// How the copies of a show reach the boxes of a large plant.
 #include <set>
 
 #include "patch_files/running_plant.hpp"
@@ -46,6 +46,33 @@ TEST(ABlankBox, IsSentNothingAndSaysLittleWhileOthersAreGivenTheCopies) {
   model.is_lost = nullptr;
   model.run_for(2s);
   for (NodeId id = 0; id < controller; ++id) EXPECT_TRUE(model.node(id).box.value().is_answered()) << id;
+}
+
+// A swamped controller hears each answer a second late, and a copy of the show goes 8 kB at a time.
+TEST(ALargeShow, DISABLED_TakesAnEditInAFewRoundTripsWhateverItsSize) {
+  Random random(1);
+  std::string labels;
+  for (int output = 0; output < 1000; ++output) {
+    labels += output == 0 ? "\"" : ", \"";
+    for (int word = 0; word < 14; ++word) labels += fmt::format("{:016x}", random.next());
+    labels += '"';
+  }
+  const auto file_with = [&](std::string_view latency) {
+    return parsed(fmt::format(R"(
+      name = "Tour"
+      latency = "{}"
+      switch = [{{ name = "core" }}]
+      grandmaster = [{{ name = "gm", switch = "core" }}]
+      controller = [{{ name = "control", switch = "core" }}]
+      device = [{{ name = ["a", "b", "c"], kind = "stage-box", switch = "core", keeper = true, outputs = 2 }},
+                {{ name = "desk", kind = "console", switch = "core", outputs = 1000, labels = [{}] }}])",
+                              latency, labels));
+  };
+  RunningPlant plant(file_with("10ms"));
+  const bool is_quick_at_first = testing::Value(plant.apply(file_with("12ms")), IsAcknowledged());
+  CORVANE_ASSERT(is_quick_at_first);
+  plant.model.jitter = 1s;
+  EXPECT_THAT(plant.apply(file_with("14ms")), IsAcknowledged()) << "in 10 s";
 }
 
 }  // namespace
