@@ -175,3 +175,5 @@ Ten sites get 48 machines of 8 cores, since ten times Stenholt's load is half of
 The scripts are first tried on four small machines.
 
 **A further question,** after a scene that crossed the sites had overloaded the hubs: with a scene that the trunks can carry, and storms of gaps paced, do the five events pass, and does the controller come back after a storm?
+
+**A last question,** since devices have meanwhile been given a second lane at every latency, which an earlier trial here had found worse: does the night on 12 machines still hold?
