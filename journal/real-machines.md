@@ -174,6 +174,82 @@ Their estimates had probably wandered by half of the bound, which is the alarm's
 Ten sites get 48 machines of 8 cores, since ten times Stenholt's load is half of those, and the fullest must hold its nodes' show files in memory. Their MTU is 60,000, since the hubs plan more than these tunnels carry at 1,500.
 The scripts are first tried on four small machines.
 
-**A further question,** after a scene that crossed the sites had overloaded the hubs: with a scene that the trunks can carry, and storms of gaps paced, do the five events pass, and does the controller come back after a storm?
+All ran on shared virtual machines, whose traffic passes a user-space tunnel, and whose speeds differ by up to a factor of two. They took 198 core-hours in all.
 
-**A last question,** since devices have meanwhile been given a second lane at every latency, which an earlier trial here had found worse: does the night on 12 machines still hold?
+### Priorities
+
+Each trial is 25 s at 100 ms, with no edits or faults. The four settings ran in turn, twice. Before them, the probe alone saw a path 96 ms late.
+
+| Nodes; switches | Avoidable gaps, of 34 million | Worst path, ms | An ordinary thread's worst, ms |
+|---|---|---|---|
+| Real time; real time, as the units had it | 57,805; 686,482 | 544; 3,881 | 183; 406 |
+| **Nice -10; real time** | 739; 890 | 92; 76 | 44; 48 |
+| Ordinary; real time | 61,957; 24,034 | 154; 115 | 54; 127 |
+| Ordinary; ordinary | 2,249; 0 | 115; 149 | 34; 39 |
+
+So [real time starves what carries the trunks](bugs/bug-real-time-nodes-starve-the-network.md). The other three cannot be ranked by two runs on such hosts. `deploy` now writes the second, which all earlier nights had.
+
+### Stenholt at an MTU of 1,500
+
+Night H answers **a last question**: devices had meanwhile been given a second lane at every latency, and the controller had been mended. Does the night still hold? It had other machines than G.
+
+| Ten minutes at 100 ms, with all five faults | Night G: one lane | Night H: two lanes, and the new placement |
+|---|---|---|
+| Crew's seed | 4054868864 | 2651239576 |
+| **Owed packets played**, of about 1,070 million | **99.955%**: 475,622 missed | **99.40%**: 6,475,181 missed |
+| Wrong samples; gaps not reported; crashes | 0; 0; 0 | 0; 0; 0 |
+| **Seconds with gaps that were away from the probe's stalls** | **0** of 225 | **0** of 84 |
+| The same, counting only stalls of over 100 ms | 45 of 489 | 48 of 363 |
+| The probe: worst path; worst core | 291 ms; 116 ms | 2,124 ms; 208 ms |
+| Requests acknowledged; superseded; refused; unanswered | 2,893; 40; 2; 0 | 2,883; 52; 0; 0 |
+| An edit's answer, ms: median / slowest 1% | 88 / 14,500 | 95 / 19,100 |
+| Ready, ms: median / 99% / 99.99% | 14 / 37 / 103 | 16 / 56 / 108 |
+| Plays, s: half / 90% / last | 4.6 / 4.6 / 4.6 | 3.6 / 3.6 / 3.6 |
+| Cores: nodes and controller; switches; stolen | 9.9; 3.5; 10.1 | 9.4; 3.2; 11.8 |
+| Threads that waited for a core, on average | 49 | 51 |
+| The busiest hub's peak | 575 Mb/s | 574 Mb/s |
+
+The aim of 99.99% is missed. The probe shares the tunnel with the plant, so its stalls are partly ours, and in H only a seventh of the night was away from them.
+Over half of H's missed packets were at blue's hub, which has three desks, and from which the host took 5 of 8 cores for 40 s on end. Two nights on different machines cannot say whether the second lane had a part. In H two grandmasters led at once for 17 s, not both locked. That was not traced.
+
+### Ten sites
+
+| Run | What happened |
+|---|---|
+| 1 and 2: as deployed, and with the test signal | **No box had its settings after two minutes.** [The controller was swamped](swamped-controller.md) |
+| 3: as deployed, with the first mends | Half of the machines had started after 7.1 s, and all had begun their routes after 12.4. But a sender with no input sends nothing, which we had overlooked, so every route had gaps. That storm swamped the controller, which shared its machine. Given up at 100 s |
+| 4: with the test signal | It played. Then a scene swapped a quarter of the sources across the sites, and was accepted. The root hubs took 3.3 Gb/s against a plan of 0.4, and their switches were full. 79% of the night's packets played, none wrongly. In that storm 88 of 126 requests had no answer, and so the scene could not be undone. One machine's evidence was lost, by our mistake |
+| 5: below | **A further question:** with a scene that the trunks can carry, and storms paced, do the five events pass, and does the controller come back? |
+
+Run 5 lasted 295 s, with an edit a second and seed 1835602927. **99.30% of 5,745 million owed packets played. No sample was wrong, every gap was reported, and nothing crashed.** All 165 edits were acknowledged. **Neither label was, before the run ended.**
+Its build had [an earlier form](swamped-controller.md#what-failed) of two mends.
+
+| Seconds | The limit, and how it is counted | Half of the machines | 90% | Last | Why the last were last |
+|---|---|---|---|---|---|
+| Cold start, until it plays | 19: with the test signal, each device reads the show for 1.2 s, and a machine has 125 on 8 cores | 24 | 41 | 72 | More work: 218 devices |
+| The same as really deployed, from run 3 | 3: the controller reads the show, and listens | 9.6 | 10.0 | 12.4 | Red's root hub; not traced |
+| The leading grandmaster's machine dies, until all follow another | 0.44, the silence that they wait for | 0.56 | 0.63 | 0.74 | |
+| The controller's machine is back, until it first answers | 2, to read the show | | | under 4 | Its status then stayed unknown for over a minute, beside the labels |
+| A label, until a machine's boxes run it | 2.6 of processor | 86 | 88 | 92 | Waiting: for the keepers, piece by piece, and for a controller that died 64 s into it |
+| A scene for all, until the tables have it | 1.3, its lead | 1.3 | 1.3 | 1.4 | |
+| The same, until it is acknowledged | 1.6 | | | 15 | Waiting for the controller to read 5,600 answers, beside a label |
+| An edit: the median, and the slowest 1% | 0.02 | 2.2 | | 30 | The same |
+
+Saving the scene took 5.9 s. Of two later recalls, one met the power cut, and was superseded by edits after 31 s. The other took 15 s, and 13 receivers switched late.
+A backup grandmaster was also stopped for 15 s, in the belief that it led. No packet was missed meanwhile.
+
+| Of 384 cores | |
+|---|---|
+| Computing: nodes; the controller | 99; 1.1, with its one thread full from the scene's save to the end |
+| Sending: switches; tunnel, probe and kernel | 22; 26 |
+| Waiting for a disk; for the host | 2.3; 35 |
+| Threads that waited for a core, on average | 1,630 |
+| Ready, ms: median / 99% / 99.99% | 15 / 57 / 243 |
+
+**The gaps.** From the last start until the hub's power cut, 4.2 million packets were missed, of about 3,000 million. 3.7 million of those came in the 40 s in which the label's version reached the boxes. Most of the rest were probably in the cold start, while other devices still read the show.
+The probe saw a path 1.4 s late, and something over 125 ms late in 108 s. Twelve of the 86 s away from those had gaps, which were not traced.
+
+**What stands in the way** is the controller's one thread, which a calm plant fills to three quarters, and [the label's round trips](swamped-controller.md#what-stands-in-the-way).
+Nothing refuses a scene that the machines' trunks cannot carry. And `corvane check` took 10 minutes, about half of it for 6,004 headers of 1.1 MB that each list the whole show.
+
+**Wrong guesses.** That the hubs' bandwidth would break first. And that the simulator's 6,000 devices had said anything about the controller.
