@@ -275,3 +275,4 @@ Each bug has a page in [bugs/](bugs/README.md). [detailed-rules/](detailed-rules
 | [one-slow-core](one-slow-core.md) | One slow core. |
 | [runs-at-the-source](runs-at-the-source.md) | Evidence that an overload cannot fill. |
 | [switch-work](switch-work.md) | Less work for each frame in a switch. |
+| [swamped-controller](swamped-controller.md) | A controller that its own plant swamps. |

@@ -956,3 +956,5 @@ The [known issues](../../docs/reference/known-issues.md) are those that are open
 | [bug-stream-cut-a-version-early](bug-stream-cut-a-version-early.md) | After a lost store, a rack cut a stream one version early |
 | [bug-test-took-a-start-for-a-hang-up](bug-test-took-a-start-for-a-hang-up.md) | A test took the gap of a start for the gap of a hang-up |
 | [bug-version-waited-behind-a-proof](bug-version-waited-behind-a-proof.md) | A version waited behind a proof that could not come |
+| [bug-real-time-nodes-starve-the-network](bug-real-time-nodes-starve-the-network.md) | Deployed nodes in real time starved their own network |
+| [bug-ten-sites-never-start](bug-ten-sites-never-start.md) | Ten sites never started |
