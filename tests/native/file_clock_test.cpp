@@ -47,7 +47,7 @@ void meet(const FileClock& first, Duration first_count, FileClock& second, Durat
     report.set_life(1);
     report.set_box(name);
     control::fill_in(*report.mutable_files(), clock.report(at(count)).value());
-    return boxes.hear({.holder = control::holder_of(name)}, std::move(report), {});
+    return boxes.hear({.holder = control::holder_of(name)}, std::move(report), 0, {});
   };
   hear("a", first, first_count);
   if (const auto told = control::correct_files(boxes, *hear("b", second, second_count)))
