@@ -269,7 +269,7 @@ Each bug has a page in [bugs/](bugs/README.md). [detailed-rules/](detailed-rules
 | [what-is-heard](what-is-heard.md) | Who decides what is heard. |
 | [what-outlives-a-disk](what-outlives-a-disk.md) | Facts that must outlive one disk: switches, retirements, tokens and feeds' senders. |
 | [test-changes-0.2.1](test-changes-0.2.1.md) | Tests and checker rules that changed with the first fixes of 0.2.1. |
-| [against-the-floor](against-the-floor.md) | The festival against the floor. |
+| [against-the-floor](against-the-floor.md) | The festival before and after the work on speed, beside a plant that only copies frames, and what stands in the way. |
 | [cheap-packets](cheap-packets.md) | Less work for each packet, in a device's lane. |
 | [cheap-recalls](cheap-recalls.md) | What a recall and a start cost. |
 | [one-slow-core](one-slow-core.md) | One slow core. |

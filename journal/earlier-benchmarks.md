@@ -665,7 +665,7 @@ Each of three rounds ran the baseline's `bench/festival --latency-ms 30`, and th
 After each side's build, 16 processes wrote 2 GiB each, so that the host would back that memory, and that side played three starts of 5 s.
 
 **At 30 ms each side held one run of three, so these runs show no gain in latency.** The installed nodes took a quarter less memory and slightly more cores, with keys.
-[The benchmarks' page](../docs/lab/benchmarks.md#the-installed-festival) has their figures. Their seeds were 4255126297, 3034358167 and 1835053213 at 30 ms, and 1630486575, 2308403824 and 1037785934 at 15 ms.
+[The next section](#the-installed-festival-and-its-edits-in-the-manual-of-9bf917a0) has their figures. Their seeds were 4255126297, 3034358167 and 1835053213 at 30 ms, and 1630486575, 2308403824 and 1037785934 at 15 ms.
 
 | The baseline's seed | Verdict at 30 ms | Latency needed, ms: p50 / p99.99 / max | Host stall, ms | Withheld, s | Cores | GiB |
 |---|---|---|---|---|---|---|
@@ -688,3 +688,47 @@ The starts of 5 s follow. The first row had a machine of its own, and its result
 | `0bb878bc`, with two cores set aside for writers | 15 ms | none of three | 30.6, 14.3, 15.1 | Routes began late in all three. Stalls were 54 to 56 ms. |
 | The installed build above | 15 ms | two of three | 8.78, 9.83, 23.6 | `play`, 2,545 times. Stalls were 38, 53 and 50 ms. |
 | The baseline | 30 ms | three of three | 7.21, 7.14, 7.01 | |
+
+## The installed festival and its edits, in the manual of `9bf917a0`
+
+`bench/festival --installed --latency-ms N` plays `shows/stenholt.toml` through `scenarios/bad-night.toml` on the installed nodes, with keys, and checks every promise.
+That is 600 devices, 1,740 routes and 428,000 audio packets a second on each network. The scenario makes no request, so it does not test `ack` or `keep`.
+
+**The installed nodes held 30 ms in one run of three, and 15 ms in one of three.** The host was busy, and the two latencies alternated.
+A new virtual machine's memory is slow at its first use, so 32 GiB were written beforehand. Three starts of 5 s also came first.
+
+| Latency | Verdict | Avoidable gaps | Latency needed, ms: p50 / p99.99 / max | Host stall, ms | Withheld, s | Cores | GiB |
+|---|---|---|---|---|---|---|---|
+| 30 ms | held | 0 | 4.26 / 14.0 / 24.2 | 52.6 | 18.5 | 14.7 | 3.9 |
+| | **`play` and `rejoin` broken** | 255,816 | 4.46 / 72.4 / 102.9 | 50.7 | 50.8 | 16.1 | 4.1 |
+| | **`play` broken** | 202 | 4.26 / 14.0 / 41.7 | 51.1 | 11.2 | 15.1 | 3.9 |
+| 15 ms | **`play` and `rejoin` broken** | 5,534,204 | 4.26 / 29.9 / 53.5 | 51.6 | 282.1 | 22.1 | 9.8 |
+| | **`play` broken**, by routes that began late | 16,611 | 3.34 / 12.9 / 16.5 | 52.2 | 37.2 | 18.4 | 4.2 |
+| | held | 0 | 3.24 / 9.01 / 11.4 | 7.2 | 4.3 | 17.2 | 3.9 |
+
+*Withheld* is how long the host kept runnable cores waiting, summed over the cores. Every gap was reported, but the causes are not traced.
+The stalls of about 50 ms may be the kernel's, which stops a full core's real-time threads for that long when an ordinary thread starves.
+
+Other nights ran once each on another machine, and **all broke `play`**. In each, the last devices also began their routes late.
+
+| Night | Avoidable gaps | p99.99, ms | Withheld, s | Reason |
+|---|---|---|---|---|
+| changeover at 12 ms, which broke `ack` too | 350,045 | 19.7 | 69 | The host slowed most cores together. |
+| clock-wars at 12 ms | 318,790 | 14.7 | 74 | The same. |
+| bad-night at 15 ms under `bench/take-cores` | 62,269 | 18.1 | 55 | The same. |
+| `bench/hour --installed --minutes 12` at 15 ms | 14,144 | 7.0 | 8 | All but 118 were at the start. A scene's recall fills one core. Memory rose by 8%. |
+
+On that host, once it was calm, processes that only copy the festival's frames had a p99.99 of 1.8 ms.
+
+### Its edits
+
+`bench/throughput` has 50 clients edit an installed plant, first at 200 edits a second and then flat out, and checks every answer. Each row is one run.
+**It misses its goal** of 1,500 edits a second with no gap at 15 ms, and a p99 of 100 ms when paced.
+
+| Plant | p99 when paced, ms | Edits a second, flat out | Packets of gaps |
+|---|---|---|---|
+| `--show bench/patch-bay.toml`, 79 nodes at 15 ms | 29 | 1,247 | 0 |
+| Stenholt at 15 ms, while the host withheld 5% of the time | 149 | 596 | 14,007 |
+| the same, while it withheld 9% | 2,039 | 55 | 403,495 |
+
+On Stenholt the edits' streams leave the cores over 80% busy, and the store shares one disk with 600 devices.
