@@ -39,6 +39,7 @@ Each verdict is by a model that did not write the change, and by reading, unless
 | The checker's `names_delay` | The same for old evidence. It trusts the product's `pins_delay` |
 | Every port of the switches' fixture can lag | Its stalls no longer cover a backlog that is read at once |
 | The test of systemd's units expects nice -10 on a crowded machine, and real time on another | Nobody checked |
+| The tests of a failover count gaps from when their plant plays | They had failed once, on a rack's first wait for a slow etcd. The checker still judges that wait. Nobody checked, and whether the wait has grown is not traced |
 | An older tokens file with no sign of its age became a stated limit | It cannot be told from a revocation. One variant of the finder's case still fails |
 
 ## Night 580000871

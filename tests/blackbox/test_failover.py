@@ -76,6 +76,17 @@ class Venue:
     def __init__(self, plant, etcd):
         self.plant, self.etcd, self.apis = plant, etcd, apis_of(plant)
         self.numbers = itertools.count(1)
+        self.first_gaps = {}
+
+    def await_start(self):
+        """A rack reports its first wait for a slow etcd as a gap. The verdict at the end judges that."""
+        self.leader()
+        eventually(self.plant.is_playing)
+        sleep(1)
+        self.first_gaps = {(route["receiver"], route["output"]): route["gaps"] for route in self.plant.harmed()}
+
+    def harmed(self, receiver=None):
+        return [it for it in self.plant.harmed(receiver) if it["gaps"] != self.first_gaps.get((it["receiver"], it["output"]))]
 
     def leader(self):
         """Waits until one leads a settled plant, and the other knows it."""
@@ -117,7 +128,9 @@ def venue(tmp_path_factory):
     with Cluster(folder) as etcd:
         etcd.leader()
         with running("up", show_file(folder, CONTROLLERS), "--key", key_file(folder), "--store", etcd.url, "--out", folder / "out") as plant:
-            yield Venue(plant, etcd)
+            venue = Venue(plant, etcd)
+            venue.await_start()
+            yield venue
             # The counters say nothing of the routes that were replaced. The evidence has every packet and every reply.
             code, verdict = plant.interrupt()
             print(verdict)
@@ -168,7 +181,7 @@ def test_edits_resume_within_5_s_none_is_lost_and_the_audio_never_notices(venue,
     assert longest < PROMISED_S
     for editor in editors:
         assert_kept(venue, editor)
-    assert not venue.plant.harmed()
+    assert not venue.harmed()
 
 
 def test_a_standby_sends_clients_to_the_leader(venue):
@@ -247,7 +260,7 @@ def test_without_a_quorum_nothing_is_acknowledged_and_the_show_plays_on(venue):
     finally:
         venue.etcd.cut.clear()
     assert venue.plant.ask("route", "add", "keys", "array:7", "--id", "no-quorum", "--wait", PATIENCE_S).returncode == 0
-    assert venue.plant.route_to("array") and not venue.plant.harmed("array")
+    assert venue.plant.route_to("array") and not venue.harmed("array")
 
 
 def test_a_full_etcd_acknowledges_nothing_says_so_and_recovers_when_it_has_room(venue):
