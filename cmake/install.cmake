@@ -31,6 +31,8 @@ if(TARGET corvane)
   install_examples(scenarios)
 endif()
 
+install(SCRIPT cmake/unlink_absent.cmake ALL_COMPONENTS)
+
 set(CPACK_GENERATOR DEB)
 set(CPACK_DEB_COMPONENT_INSTALL ON)
 set(CPACK_STRIP_FILES ON)

@@ -59,7 +59,8 @@ BoxRound check_boxes(const control::ControllerApi& leader, const std::vector<std
     if (node.removed || !cables) continue;
     const std::string box = plant.box_on(*cables);
     if (box.empty()) round.missing.push_back(*cables);
-    if (!is_advised("`corvane box replace`") || std::ranges::count(free, box, &control::Stranger::name) == 0) continue;
+    if (!is_advised("`corvane box replace NODE SPARE`") || std::ranges::count(free, box, &control::Stranger::name) == 0)
+      continue;
     node.box = box;
     replaces = true;
   }

@@ -55,9 +55,10 @@ Alarm alarm_for(const show::Show& show, const std::string& first, const std::str
     return with_victims(std::move(alarm), pair.on_first);
   }
   const std::string outputs = outputs_in_words(show, pair.on_backup);
-  alarm.advice = std::ranges::any_of(pair.on_backup, &Fed::lacks_unselected)
-                     ? fmt::format("{} is not arriving. Mend that, and then run `corvane route revert`.", first)
-                     : fmt::format("{} is arriving again. When you trust it, run `corvane route revert`.", first);
+  const bool is_absent = std::ranges::any_of(pair.on_backup, &Fed::lacks_unselected);
+  alarm.advice = fmt::format("{} is {} run `corvane route revert {}`.", first,
+                             is_absent ? "not arriving. Mend that, and then" : "arriving again. When you trust it,",
+                             pair.on_backup.size() == 1 ? outputs : "OUTPUTS");
   if (pair.on_first.empty()) {
     alarm.title = fmt::format("{} is playing in place of {}", backup, first);
     alarm.effect = fmt::format("The backup plays on {} until the crew reverts it.", outputs);

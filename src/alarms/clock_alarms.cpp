@@ -226,7 +226,7 @@ void find_undeciding_voters(const Scene& scene, std::vector<Alarm>& alarms) {
        fmt::format(
            "Only {} of its {} voters can rule out a second lock: {}. Without most of those, clocks say holdover.",
            seats, voters, some_names(scene.show, deciding)),
-       "Between shows, with every box on: make a backup, run `corvane show reset` with a file that has at "
+       "Between shows, with every box on: make a backup, run `corvane show reset FILE` with a file that has at "
        "most 16 voters, and restore the backup."});
 }
 

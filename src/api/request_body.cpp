@@ -38,7 +38,7 @@ Value parse_body(std::string_view body) {
 control::Request read_request(const Call& call, std::string_view body,
                               const std::function<void(Object&, control::Request&)>& read_rest) {
   const Value value = parse_body(body);
-  Object object(value, "the body");
+  Object object(value, "the request");
   const std::optional<std::string> id = object.text("id");
   control::Request request{id ? *id : fresh_request_id(), object.text("who").value_or("")};
   if (control::is_name(request.id) && !show::checked_label(request.id))

@@ -284,7 +284,7 @@ BoxRequest read_replacement(const Call& call, std::string_view body) {
 
 show::Show read_show_file(std::string_view body, const show::Show& running) {
   const Value value = parse_body(body);
-  Object object(value, "the body");
+  Object object(value, "the request");
   show::Show show = read_show(object, running);
   object.finish();
   return show;

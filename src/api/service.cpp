@@ -33,7 +33,7 @@ void serve_index(Service& service) {
 
 void serve_lead(Service& service) {
   const auto lead = [&service](const Call& call, std::string_view body) {
-    Object(parse_body(body), "the body").finish();
+    Object(parse_body(body), "the request").finish();
     service.controller_queue.ask(
         [](control::ControllerApi& desk) {
           const bool has_taken_over = desk.lead();

@@ -177,7 +177,9 @@ void serve_show_log(Service& service, ShowLog opened) {
     entry.update(details);
     const std::optional<ShowTime> time =
         entry["time"].is_string() ? parse_time(entry["time"].get<std::string>()) : std::nullopt;
-    entry["local_time"] = time ? Json(service.poller.time_zone().format(*time)) : Json();
+    const TimeZone zone = service.poller.time_zone();
+    const ShowTime by_this_machine = ShowTime{} + std::chrono::system_clock::now().time_since_epoch() + zone.utc_offset;
+    entry["local_time"] = zone.format(time.value_or(by_this_machine));
     log->add(entry);
   };
   const auto write = [&service](const auto& news) {

@@ -115,6 +115,8 @@ corvane lead --controller http://laptop:8480
 corvane show diff tonight.toml
 corvane show apply tonight.toml                   add, rename and change things while the show plays
 corvane show apply tonight.toml --remove-routes   also where routes or scenes use what the file has lost
+corvane show reset tomorrow.toml                  between shows, with every box on
+corvane show keep --side amp-1                    after a fork, the side that amp-1 runs
 corvane log --last 10
 corvane box list
 corvane box inventory

@@ -148,7 +148,7 @@ void print_status(const Json& keys) {
   const std::vector<std::string> waiting = keys["waiting_for"];
   fmt::print("{}{}.\n", waiting.empty() ? "Every node is up to date" : "Waiting for ", fmt::join(waiting, ", "));
   if (oldest < in_use && !waiting.empty())
-    fmt::print("If those are off for good, or are other makers' switches, run `corvane key retire`.\n");
+    fmt::print("If those are off for good, or are other makers' switches, run `corvane key retire FILE`.\n");
   if (keys["trouble"].is_string()) fmt::print("{}\n", keys["trouble"].get<std::string>());
 }
 

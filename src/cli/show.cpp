@@ -71,7 +71,7 @@ void print_changes(const Arguments& arguments, const Json& diff) {
   if (left.empty()) return;
   fmt::print(
       "\nThe live patch differs from the file at {}, which an apply leaves alone.\n"
-      "To patch {}, use `corvane restore` or `corvane route import`:\n",
+      "To change {}, use `corvane route`, or restore a backup or import a sheet that you made earlier:\n",
       counted(left.size(), "output"), left.size() == 1 ? "it" : "them");
   print_differences(left);
 }

@@ -249,8 +249,7 @@ Result<Exit> look(Arguments& arguments) {
   if (!client.named().empty() && client.remote().plant.empty()) return ask_controller(arguments, client.named());
   if (client.remote().plant.empty() && !os::has_own_plant()) {
     if (const Result<> own = client.check_usual_api(); !own) return client.report(own.error());
-    const bool is_listening = os::user_of_listener(http::Address::parse(kUsualApi)->port).has_value();
-    if (is_listening || client.health({kUsualApi})) return ask_controller(arguments, {kUsualApi});
+    return ask_controller(arguments, {kUsualApi});
   }
   return client.remote().ask({"status"}).and_then([&](const Json& status) -> Result<Exit> {
     if (client.wants_json()) return Exit::ok;

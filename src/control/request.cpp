@@ -20,15 +20,24 @@ std::string describe_source(const Edit& edit) {
   return fmt::format("{} channels {}-{}", edit.stream, first, first + *edit.channels - 1);
 }
 
+/// With no count, an edit takes the whole route that is on its output.
+std::string describe_outputs(const Edit& edit) {
+  if (edit.channels == kAllOutputs.count) return edit.receiver;
+  const int first = edit.output + 1;
+  if (edit.channels > 1) return fmt::format("{} outputs {}-{}", edit.receiver, first, first + *edit.channels - 1);
+  const bool is_part = edit.channels == 1 && edit.verb != Verb::add && edit.verb != Verb::swap;
+  return fmt::format("{} output {}{}", edit.receiver, first, is_part ? " alone" : "");
+}
+
 std::string describe(const Edit& edit) {
-  const std::string output =
-      edit.channels == kAllOutputs.count ? edit.receiver : fmt::format("{} output {}", edit.receiver, edit.output + 1);
+  const std::string output = describe_outputs(edit);
   const std::string source = describe_source(edit);
+  const std::string delay = edit.delay_samples ? fmt::format(", with a delay of {} samples", *edit.delay_samples) : "";
   switch (edit.verb) {
     case Verb::add:
-      return fmt::format("add {} to {}", source, output);
+      return fmt::format("add {} to {}{}", source, output, delay);
     case Verb::remove:
-      return "remove the route on " + output;
+      return fmt::format("remove the route on {}{}", output, delay);
     case Verb::swap:
       return fmt::format("swap {} to {}", output, source);
     case Verb::backup:

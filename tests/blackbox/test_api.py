@@ -311,7 +311,7 @@ BAD_BODIES = {
     "long id": (patch_of(add("vocal", "wedge-1"), id="x" * 65), 422, "1 to 64"),
     "long name": (patch_of(add("v" * 1_000_000, "wedge-1")), 404, "no stream"),
     "no edits": (patch_of(), 422, "no receiver"),
-    "nothing": ("", 400, "`edits` in the body is missing"),
+    "nothing": ("", 400, "`edits` in the request is missing"),
     "cut short": (patch_of(add("vocal", "wedge-1"))[:-9], 400, "not JSON"),
     "not text": (b'{"id": "\xff\xfe', 400, "not JSON"),
     "a number too big": ('{"edits": 1e999}', 400, "not JSON"),

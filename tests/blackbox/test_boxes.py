@@ -18,7 +18,7 @@ def plug_in(plant, api, box, on_the_cables_of):
 def test_a_patch_for_a_dead_box_names_the_command_for_its_spare(tmp_path):
     with patchable(tmp_path, "--also", show_file(tmp_path)) as (plant, api):
         plug_in(plant, api, "spare-1", "wedge-1")
-        eventually(lambda: "`corvane box replace`" in api.patch(add("keys", "wedge-1"), wait_ms=0, id="waits").json.get("reason", ""))
+        eventually(lambda: "`corvane box replace NODE SPARE`" in api.patch(add("keys", "wedge-1"), wait_ms=0, id="waits").json.get("reason", ""))
 
 
 def test_one_command_gives_a_spare_the_dead_boxs_place_routes_and_scenes(tmp_path):

@@ -54,6 +54,22 @@ def test_the_help_of_every_command_has_examples_that_it_understands():
             assert_understood(example)
 
 
+def test_only_a_stand_in_is_called_one():
+    assert [command for command in every_command() if "Only the rig" in help_of(*command)] == [("wall",)]
+
+
+def test_every_command_that_a_message_says_to_run_is_whole():
+    texts = (re.sub(r'"\s*\n\s*"', "", path.read_text()) for path in (REPOSITORY / "src").rglob("*.[ch]pp"))
+    advice = {line for text in texts for line in re.findall(r'"[^"\n]*\b[Rr]un `(corvane [^`"]*)`(?! again)', text)}
+    assert len(advice) > 15
+    for line in advice:
+        assert_understood(line)
+        words = line.partition(" --")[0].split()[1:]
+        command = max((each for each in every_command() if list(each) == words[: len(each)]), key=len)
+        needed = re.findall(r"(?<= )[A-Z]+\b", re.search("Usage: (.*)", help_of(*command))[1])
+        assert len(words) - len(command) >= len(needed), line
+
+
 def test_a_misspelt_or_missing_command_gets_the_right_one():
     assert 'did you mean "status"' in corvane("stauts").stderr
     assert 'did you mean "recall"' in corvane("scene", "recal", "encore").stderr

@@ -20,6 +20,12 @@ def make(*words):
     run("make", "-C", REPOSITORY, "--old-file=corvane", f"BUILD={BUILD}", *words)
 
 
+def assert_no_link_is_dead(documents):
+    links = [(page, link) for page in documents.rglob("*.md") for link in re.findall(r"\]\(([^)#:]+)[#)]", page.read_text())]
+    assert len(links) > 200
+    assert [(page.name, link) for page, link in links if not (page.parent / link).exists()] == []
+
+
 def assert_complete(prefix, out):
     program, data, documents = prefix / "bin" / "corvane", prefix / "share" / "corvane", prefix / "share" / "doc" / "corvane"
     assert f"are in {data}." in run(program, "--help")
@@ -29,9 +35,7 @@ def assert_complete(prefix, out):
     assert "gc_thresh3 = 32768" in (prefix / "lib" / "sysctl.d" / "60-corvane.conf").read_text()
     for unit in ("device.service", "grandmaster.service", "controller.service", ".service.d/10-common.conf"):
         assert (prefix / "lib" / "systemd" / "system" / f"corvane-{unit}").exists()
-    for document in (documents / "README.md", documents / "docs/lab/guide.md", documents / "docs/reference/shows.md"):
-        for link in re.findall(r"\]\(([^)#:]+)[#)]", document.read_text()):
-            assert (document.parent / link).exists(), link
+    assert_no_link_is_dead(documents)
 
 
 def test_make_install_honours_prefix_and_destdir(tmp_path):
@@ -47,6 +51,7 @@ def test_the_two_packages_have_it_all_and_depend_on_every_library_that_they_link
         assert not (usr / "bin" / "corvane-lab").exists() and not (usr / "share" / "doc" / "corvane" / "journal").exists()
         package = max(BUILD.glob(f"{name}_*.deb"), key=lambda path: path.stat().st_mtime)
         run("dpkg-deb", "--extract", package, tmp_path / "root")
+        assert_no_link_is_dead(usr / "share" / "doc" / "corvane")
         depends = run("dpkg-deb", "--field", package, "Depends")
         for library in re.findall(r"NEEDED +(\S+)", run("objdump", "-p", usr / "bin" / name)):
             owners = re.findall(r"^([^: ]+):", run("dpkg-query", "--search", "*/" + library), re.M)

@@ -18,3 +18,10 @@ def test_a_diff_lists_the_crews_delay_that_a_new_route_will_keep(api, written, p
     assert delays(api) == {1: played, 2: played}
     kept = [each["name"] for each in left if "(5ms)" in each["detail"]]
     assert kept == (["wedge:1", "wedge:2"] if played != written else []), left
+
+
+@pytest.mark.rig
+def test_a_diff_does_not_advise_giving_the_show_file_to_a_command_that_refuses_it(plant, api, tmp_path):
+    assert api.patch(add("keys", "array")).status == 200
+    said = plant.ask("show", "diff", tmp_path / "show.toml").stdout
+    assert "use `corvane route`, or restore a backup or import a sheet that you made earlier" in said

@@ -101,10 +101,19 @@ def test_a_desk_and_an_amplifier_alone_play_and_serve_the_console(tmp_path, pace
 
         desk.process.kill()
         desk.wait()
+        assert "no controller answers" in gig.boxes["desk"].run(CORVANE, "status").stderr
         gig.start("desk").await_that(lambda: gig.health().get("verdict") == "protected")
         assert "10.00 ms" in gig.type("desk", "corvane route list")
         assert_unbroken(gig.heard()[-RATE:], music, 1)
         assert "clock locked" not in amp.log.read_text()
+        entries = json.loads(gig.type("desk", "curl --noproxy * -sf http://127.0.0.1:8480/api/v1/show-log"))["entries"]
+        assert not all(entry["time"] for entry in entries) and all(entry["local_time"] for entry in entries)
+
+
+def test_the_page_has_sudo_wherever_a_command_changes_the_plant():
+    """Step 4 starts the desk as root, so its other users are only viewers."""
+    plain = re.findall(r"(?<!sudo )\bcorvane (\w+(?: list)?)", PAGE)
+    assert set(plain) == {"key", "status", "route list"}
 
 
 def test_a_plant_that_ran_open_takes_keys_and_keeps_its_patch(tmp_path, pace, safe_defaults):

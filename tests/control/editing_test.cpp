@@ -295,6 +295,21 @@ TEST_F(Editing, BadRequestsSayWhatIsWrongAndChangeNothing) {
   EXPECT_TRUE(desk().log(0, 10).empty());
 }
 
+TEST(LogWords, TellEveryRangeOfOutputsFromEveryOther) {
+  for (const Verb verb : {Verb::add, Verb::remove, Verb::swap, Verb::delay, Verb::backup, Verb::remove_backup}) {
+    std::set<std::string> told;
+    for (const std::optional<std::uint16_t> channels : std::vector<std::optional<std::uint16_t>>{{}, 1, 2, 4}) {
+      for (const media::OutputId output : {0, 2}) {
+        const Edit edit{verb, "amp", output, "mix", verb == Verb::backup ? kSameChannels : std::uint16_t{0}, channels};
+        const std::string words = describe(Request{"id", "crew", Patch{{edit}}});
+        EXPECT_TRUE(told.insert(words).second) << words;
+      }
+    }
+  }
+  EXPECT_EQ(describe(Request{"id", "crew", Patch{{{Verb::add, "amp", 2, "mix", 0, 2, 480}}}}),
+            "add mix channels 1-2 to amp outputs 3-4, with a delay of 480 samples");
+}
+
 TEST_F(Editing, TheLogSaysWhoChangedWhatAndOutlivesTheController) {
   ask(Request{"a", "alice", Patch{{add(0, 4, 1), remove(1, 0)}}});
   ask(Request{"b", "bob", SaveScene{"encore"}});

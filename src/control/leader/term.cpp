@@ -91,7 +91,7 @@ Reply Term::completed(Reply reply, std::string_view id) const {
       return !it.second.device().removed && !it.second.link().reachable(now_);
     };
     if (std::ranges::any_of(receivers_.mirrors(), is_away))
-      reply.reason += "; if a spare stands in for a dead box, run `corvane box replace`";
+      reply.reason += "; if a spare stands in for a dead box, run `corvane box replace NODE SPARE`";
   }
   // The id stands for another request, which `pending` would seem to be about.
   if (reply.outcome == Outcome::pending && reply.refusal == Refusal::id_reused) reply.outcome = Outcome::unavailable;
