@@ -153,20 +153,12 @@ Result<show::Show> show_in(const Contents& contents) {
   return show::from_document(control::bytes_in(stored->running().version().document()));
 }
 
-/// An apply may have added other controllers to a SQLite store's show. The store stays with the one that came first.
-bool owns(const show::Node& controller, const std::filesystem::path& store) {
-  const Result<show::Show> kept = show_in(store::peek(store));
-  if (!kept) return false;
-  const auto first = std::ranges::find_if(
-      kept->nodes, [](const show::Node& node) { return node.role == show::Role::controller && !node.removed; });
-  return first != kept->nodes.end() && (first->uid == controller.uid || first->name == controller.name);
-}
-
+/// Without `node` it is the store of all of the show's controllers.
 Result<> check_store(const std::string& store, const show::Show& show, std::optional<NodeId> node) {
   if (is_etcd(store)) return store::EtcdSettings::parse(store).map([](const auto&) {});
   if (store.empty()) return fail("say where the routes are to be kept: a SQLite file, or etcd://HOST:PORT,...");
   if (store.find("://") != store.npos) return fail("it is neither a file nor etcd://HOST:PORT,...");
-  if (controllers_of(show).size() > 1 && !(node && owns(show.nodes[*node], store)))
+  if (!node && controllers_of(show).size() > 1)
     return fail("{} has several controllers, which must share an etcd", show.name);
   return {};
 }

@@ -303,6 +303,18 @@ void copy_wavs(const Deployment& deployment, show::MachineId machine, const fs::
   }
 }
 
+/// A controller with an empty store has only its file to tell which node a service's name means.
+show::Show with_former_names(show::Show show, const Earlier& earlier) {
+  for (NodeId id = 0; id < show.nodes.size(); ++id) {
+    show::Node& node = show.nodes[id];
+    for (const std::string& name : earlier.former_names[id]) {
+      if (name != node.name && name != node.was && std::ranges::count(node.earlier_names, name) == 0)
+        node.earlier_names.push_back(name);
+    }
+  }
+  return show;
+}
+
 Result<std::string> text_with_wavs_beside_it(show::Show show, const fs::path& out) {
   std::map<fs::path, fs::path> originals;
   for (show::Stream& stream : show.streams) {
@@ -359,10 +371,10 @@ Result<Deployment> write_all(const show::Show& show, const show::Machines& machi
   if (!index) return tl::unexpected(index.error());
   add_former_names(*index, out);
   if (const Result<> known = check_history(*index, show, out); !known) return tl::unexpected(known.error());
-  const Result<std::string> show_file = text_with_wavs_beside_it(show, out);
-  if (!show_file) return tl::unexpected(show_file.error());
   Result<Earlier> earlier = read_earlier(*index, show);
   if (!earlier) return tl::unexpected(earlier.error());
+  const Result<std::string> show_file = text_with_wavs_beside_it(with_former_names(show, *earlier), out);
+  if (!show_file) return tl::unexpected(show_file.error());
   if (!check_names(earlier->installed, machines)) return damaged_index(out);
   const Result<Placement> placement =
       check_renamed(show, machines, *earlier).and_then([&] { return place(show, machines, earlier->homes); });

@@ -47,8 +47,9 @@ struct Arguments {
 Result<NodeId> find_node(const show::Show& show, const std::string& name, const Arguments& arguments) {
   const std::optional<NodeId> node = show::find_box(show, name);
   if (!node) {
-    return fail("{} has no node \"{}\"; {}", arguments.show.string(), name,
-                show::suggestion(name, show::names_of(show.nodes)));
+    return fail(
+        "{} has no node \"{}\"; {}\nIf it has been renamed, give it what `corvane route export --unconfirmed` prints",
+        arguments.show.string(), name, show::suggestion(name, show::names_of(show.nodes)));
   }
   const std::string_view role = show::word_for(show.nodes[*node].role, show::kRoleWords);
   if (role != arguments.command) return fail("\"{0}\" is a {1}; run it with `corvane {1} {0}`", name, role);

@@ -111,6 +111,16 @@ def test_a_renamed_node_keeps_its_machine_its_service_and_its_keys(tmp_path):
     assert settings("box") == settings("deck", 'was = "box",') == settings("player", 'was = "deck",')
 
 
+@pytest.mark.parametrize("last", ['name = "stage", was = "foh"', 'name = "foh"'], ids=["renamed again", "tidied"])
+def test_a_controllers_file_has_the_name_of_its_service_after_any_rename(tmp_path, last):
+    write_noise(tmp_path / "music.wav")
+    for names in 'name = "control-2"', 'name = "foh", was = "control-2"', last:
+        text = SHOW.replace('"control-{1..2}",', f'"control-1", switch = "core" }}, {{ {names},')
+        deployed(tmp_path, as_file(text, tmp_path / "show.toml"), 'machine = [{ name = "m{1..4}", cores = 4 }]')
+    (service,) = (tmp_path / "out").glob("*/etc/corvane/nodes/control-2.toml")
+    assert tomllib.loads((service.parents[1] / "show.toml").read_text())["controller"][1]["earlier_names"] == ["control-2"]
+
+
 def with_amplifiers(folder, *amplifiers):
     write_noise(folder / "music.wav")
     listed = "".join(f'{{ {each}, kind = "amplifier", switch = "core", outputs = 2 }}, ' for each in amplifiers)

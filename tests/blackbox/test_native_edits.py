@@ -105,6 +105,13 @@ def test_a_box_that_its_file_no_longer_names_goes_by_its_disk(hall):
     amp.await_line("it goes by its disk")
     amp.await_line("output 1 plays music")
 
+    amp.interrupt()
+    (hall.folder / "amp.disk").unlink()
+    amp = plant.start_device("amp")
+    assert amp.wait() == 2 and "corvane route export --unconfirmed" in amp.log.read_text()
+    plant.show = as_file(plant.ask("route", "export", "--unconfirmed").stdout, hall.folder / "export.toml")
+    plant.start_device("amp").await_line("output 1 plays music")
+
 
 def test_a_rack_with_no_file_logs_its_streams_by_name(hall):
     plant = EditedPlant(hall, MUSIC + ', { name = "talk", from = "box" }', '{ stream = "music", to = "amp" }')
@@ -354,16 +361,26 @@ def test_an_order_that_goes_to_the_next_grandmaster_is_logged_with_that_one_too(
     assert [line["name"] for line in lines if line["kind"] == "order" and line["id"] == "once"].count("backup") == 1
 
 
-def test_a_controller_on_sqlite_starts_again_after_an_apply_has_added_another_which_may_not_use_that_store(hall):
+def test_a_controller_on_sqlite_starts_again_after_an_apply_has_added_another_which_leads_from_its_own_store_on_command(hall):
     plant = EditedPlant(hall, MUSIC, "")
     plant.start_controller()
     plant.start_device("box"), plant.start_device("amp")
     two = plant.write("two.toml", MUSIC, "", GEAR.replace('name = "control"', 'name = ["second", "control"]'))
     plant.apply(two)
     plant.controller.interrupt()
-    second = hall.add_machine("second", 9).start_node("controller", two, "--store", hall.folder / "control.db")
-    assert second.wait() == 2 and "must share an etcd" in second.log.read_text()
     plant.start_controller(two)
+    plant.controller.interrupt()
+    laptop = hall.add_machine("second", 9)
+    later = plant.write("later.toml", MUSIC, "", GEAR.replace('name = "control"', 'name = ["control", "second"]'))
+    second = laptop.start_node("controller", later, "--store", hall.folder / "second.db", "--api", API, "--nmos", "serve")
+    second.await_line("takes over only on command")
+
+    def ask(*words):
+        return laptop.run(CORVANE, *words, "--controller", API).stdout
+
+    second.await_that(lambda: "second leads" in ask("lead"))
+    second.await_that(lambda: "acknowledged" in ask("route", "add", "music", "amp:1", "--id", "patch"))
+    second.await_that(lambda: "lacks what NMOS clients staged or scheduled" in ask("status"))
 
 
 def test_a_listening_device_starts_again_after_an_apply_has_taken_its_outputs(hall):
