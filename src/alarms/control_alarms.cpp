@@ -148,6 +148,11 @@ void find_control_trouble(const show::Show& show, const Survey& survey, std::vec
     alarms.push_back(std::move(alarm));
   }
   if (!survey.failed_activations.empty()) alarms.push_back(alarm_of(show, survey.failed_activations));
+  if (survey.may_lack_activations) {
+    alarms.push_back({"store", Cause::activation, Severity::warning,
+                      "This controller lacks what NMOS clients staged or scheduled at the last leader",
+                      "Those activations will not happen.", "Stage and schedule them again."});
+  }
   if (!survey.keys.trouble.empty()) {
     alarms.push_back({"file", Cause::wrong_key, Severity::warning, "The controller cannot use its key file",
                       "It goes on with the keys that it read before, and could not start again.",

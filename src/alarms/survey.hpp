@@ -26,6 +26,7 @@ struct Survey {
   std::vector<std::string> unheard_keepers{};
   bool is_on_trunks = false;
   std::vector<FailedActivation> failed_activations{};  ///< of() leaves these to the NMOS node
+  bool may_lack_activations = false;                   ///< likewise: another store had what clients scheduled
 
   static Survey of(const control::ControllerApi& desk) {
     return {desk.leadership(), desk.show_time(), desk.devices(),         desk.notices(std::nullopt), desk.colleagues(),

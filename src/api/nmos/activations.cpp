@@ -19,8 +19,8 @@ constexpr Duration kHandOver = 1s;
 constexpr Duration kHandOverForEach = 2ms;
 /// For the proof of both networks. Clients commonly give up after a second.
 constexpr Duration kPatience = 700ms;
-/// Longer, for a receiver in reach to be given the route at all.
-constexpr Duration kPatienceForTheTable = 4s;
+/// Longer, for a receiver in reach to be given the route, or for one that is on both networks to prove it.
+constexpr Duration kFurtherPatience = 4s;
 constexpr Duration kGlance = 10ms;
 constexpr Duration kFurthestAhead = 96h;
 
@@ -326,11 +326,27 @@ bool Connections::has_reached_receiver(const Activation& activation, const Reply
   return receiver && version > 0 && receiver->held >= version;
 }
 
+/// Whether it waits only for a foreign sender that is off. IS-05's clients connect a receiver before they enable that.
+bool Connections::lacks_only_its_sender(const Activation& activation) const {
+  const control::ListedDevice* receiver = device(activation.terminal->node);
+  const media::Route* route = route_of(*activation.terminal);
+  if (!route || !route->stream.dialect || !receiver->reachable.red || !receiver->reachable.blue) return false;
+  return receiver->health && std::ranges::none_of(receiver->health->routes, [&](const media::RouteStats& it) {
+           return it.stream == route->stream.id && it.legs.red.received + it.legs.blue.received > 0;
+         });
+}
+
+bool Connections::is_unproved(const Activation& activation, const Reply& reply) const {
+  return activation.edit && reply.outcome == Outcome::pending && !lacks_only_its_sender(activation);
+}
+
 void Connections::await_table(const Ticket& ticket, const Reply& reply, Duration deadline) {
   const control::ListedDevice* receiver = device(ticket->terminal->node);
   const bool may_come = leadership_.leading && receiver && (receiver->reachable.red || receiver->reachable.blue);
-  if (has_reached_receiver(*ticket, reply) || !may_come || StatusPoller::now() >= deadline + kPatienceForTheTable)
-    return conclude(ticket, reply);
+  const bool may_be_proved =
+      may_come && ticket->done && is_unproved(*ticket, reply) && receiver->reachable.red && receiver->reachable.blue;
+  const bool is_awaited = may_be_proved || (may_come && !has_reached_receiver(*ticket, reply));
+  if (!is_awaited || StatusPoller::now() >= deadline + kFurtherPatience) return conclude(ticket, reply);
   ask_again(ticket, reply, deadline, 10 * kGlance);
 }
 
@@ -393,8 +409,11 @@ void Connections::conclude(const Ticket& ticket, const Reply& reply) {
                    {500, fmt::format("it is {}, and not active: {}", name(reply.outcome), reply.reason), reply});
   }
   note_active(ticket);
-  // It is active, even if the store cannot save the notes.
-  const Diary::Then answer = [ticket, reply](bool) { ticket->done({200, ticket->staged, reply}); };
+  // It is active, even if the store cannot save the notes. But success means both networks.
+  const Diary::Then answer = [ticket, reply, is_proved = !is_unproved(*ticket, reply)](bool) {
+    if (is_proved) return ticket->done({200, ticket->staged, reply});
+    ticket->done({500, "the receiver has the change, but it is not proved on both networks: " + reply.reason, reply});
+  };
   keep_notes(ticket->terminal->id, ticket->done ? answer : nullptr);
   if (ticket->scheduled) diary_.write(ticket->terminal->id, nullptr);
 }

@@ -25,7 +25,11 @@ bool is_cancellation(const Json& body) {
 Connections::Connections(Service& service, Catalogue& catalogue) : service_(service), catalogue_(catalogue) {
   // The crew may patch an output after an activation has been armed.
   service.controller_queue.subscribe([this](const control::Event& event) {
-    has_new_leadership_ |= std::holds_alternative<control::Leadership>(event);
+    if (const auto* now = std::get_if<control::Leadership>(&event)) {
+      has_new_leadership_ = true;
+      has_stood_by_ |= now->standby != control::Leadership::Standby::none;
+      if (now->leading && std::exchange(has_stood_by_, false)) lost_plans_ = StatusPoller::now();
+    }
     const auto* reply = std::get_if<Reply>(&event);
     if (!reply || reply->id.starts_with(kRequestPrefix)) return;
     const auto is_armed = [](const auto& it) { return it.second.under_way && it.second.under_way->edit; };
@@ -101,6 +105,7 @@ void Connections::drop_inherited_but(const Diary::Contents& kept) {
     if (!notes.under_way || !notes.under_way->inherited || notes.under_way->handed_over || kept.scheduled.contains(id))
       continue;
     spdlog::warn("the store is old, so the NMOS activation that it had scheduled for {} is dropped", id);
+    lost_plans_ = StatusPoller::now();
     notes = {};
     keep_notes(id);
   }
@@ -124,6 +129,10 @@ std::vector<alarms::FailedActivation> Connections::recent_failures() const {
       failures.push_back({receiver->node, receiver->index, notes.failure->reason});
   }
   return failures;
+}
+
+bool Connections::has_just_lost_plans() const {
+  return lost_plans_ && StatusPoller::now() - *lost_plans_ <= kAlarmOfAFailure;
 }
 
 /// False for a scheduled activation of an earlier spell of leadership. The store still has it, for the next.

@@ -36,6 +36,8 @@ class Connections {
   /// Why its last scheduled activation did not take effect, or null.
   Json failure(const Terminal& terminal) const;
   std::vector<alarms::FailedActivation> recent_failures() const;
+  /// Whether it has lately taken over from another store, or dropped the schedule of an old one.
+  bool has_just_lost_plans() const;
 
   /// Just after refresh(). Relative times count from that, so those of one bulk request fall on one sample.
   void patch(const Terminal& terminal, const Json& body, const std::string& who, const Done& done);
@@ -102,6 +104,8 @@ class Connections {
   bool is_overtaken(const Activation& activation) const;
   bool awaits_a_neighbour(const Activation& activation) const;
   bool has_reached_receiver(const Activation& activation, const control::Reply& reply) const;
+  bool lacks_only_its_sender(const Activation& activation) const;
+  bool is_unproved(const Activation& activation, const control::Reply& reply) const;
   bool is_applied(const Activation& activation) const;
   Duration until(ShowTime time) const;
   Duration until_hand_over(const Activation& activation) const;
@@ -142,6 +146,8 @@ class Connections {
   Diary diary_{service_};
   std::uint64_t diary_epoch_ = 0;    ///< of the spell of leadership in which it was last read
   bool has_new_leadership_ = false;  ///< since the store was read. A store that proves old says so in that way
+  bool has_stood_by_ = false;        ///< for a leader on another store, and not led since
+  std::optional<Duration> lost_plans_;
   control::Leadership leadership_;
   std::optional<ShowTime> time_;
   Duration refreshed_{};

@@ -44,7 +44,7 @@ void check_bulk(const Json& entries) {
   }
 }
 
-/// IS-05's 200 says only that it is active. The headers say whether it is acknowledged, and where to follow it.
+/// The headers give the request's outcome, and say where to follow it.
 void send(const Call& call, const Answer& answer) {
   http::Response response = answer.status < 400 ? json_response(answer.status, answer.body)
                                                 : error_response(answer.status, answer.body.get<std::string>());
@@ -90,6 +90,7 @@ Node::Node(Service& service, const http::Address& address, Discovery discovery)
   });
   service.poller.complete_survey = [this](alarms::Survey& it) {
     it.failed_activations = connections_.recent_failures();
+    it.may_lack_activations = connections_.has_just_lost_plans();
   };
   watch();
   service.listener->start(request_filter_);
