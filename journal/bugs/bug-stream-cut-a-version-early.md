@@ -10,4 +10,4 @@
 
 **Test.** `WithKeepersAway.AStreamThatTheStoreDidNotKnowToBePatchedIsCutOnlyByTheVersionThatRemovesIt`.
 
-**Cost.** It is not saved, so the cut is still early if the controller restarts again before that rack returns. To save it, every absent rack's queue would have to hold every removed stream.
+**Cost.** That memory was not saved, so the cut was still early if the controller restarted again before that rack returned. The queues of the racks whose tables are in doubt now name the removed streams in the store (`TheStoreTellsTheNextLeaderThatTheEarlierVersionsSpareThatStream`). For every absent rack that would take some 50 MB in a festival that is edited while it is off.

@@ -82,7 +82,7 @@ void print_reply(ControllerClient& client, const Json& reply, Duration took) {
   if (reply.value("at", Json()).is_string()) line += ", switching at " + client.date_and_time(reply["at"]).erase(0, 11);
   fmt::print("{}{}{}\n", line, reason.empty() ? "" : ": ", reason);
   if (outcome != "pending" && reply.value("receivers", Json()).size() == 1) print_outputs(reply["receivers"][0]);
-  if (outcome == "pending" && reply.contains("receivers")) {
+  if (outcome == "pending" && reply.contains("receivers") && reply.value("order", 1) != 0) {
     fmt::print("It completes by itself. `corvane log` shows how it stands; --id {} waits for it again.\n",
                reply["id"].get<std::string>());
   }

@@ -36,6 +36,18 @@ def test_a_rack_that_was_removed_and_added_again_still_knows_how_its_requests_en
         ask(plant, "route", "add", "vocal", "thin:1", "--id", "third")
 
 
+def test_a_request_of_several_racks_keeps_its_outcome_though_one_was_removed_and_added_again(tmp_path):
+    with patchable(tmp_path) as (plant, api):
+        edits = add("vocal", "thin"), add("vocal", "wedge-1")
+        assert api.patch(*edits, id="both").json["outcome"] == "acknowledged"
+        ask(plant, "show", "apply", without_thin(tmp_path), "--remove-routes")
+        ask(plant, "show", "apply", show_file(tmp_path))
+        lose_the_store(plant, api)
+        eventually(api.is_settled)
+        eventually(lambda: api.patch(*edits, id="both").json["outcome"] == "acknowledged")
+        assert playing(plant, "thin") == set()
+
+
 def test_a_command_stops_waiting_if_only_a_removed_rack_that_is_off_knows_its_outcome(tmp_path):
     with patchable(tmp_path) as (plant, api):
         patch = "route", "add", "vocal", "thin:1", "--id", "first"

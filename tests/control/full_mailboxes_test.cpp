@@ -68,12 +68,24 @@ TEST_F(BesideADeadRack, RecallsGoOnWhileItsMailboxIsNearlyFullOfGains) {
   for (int each = 0; each < 30; ++each) ASSERT_EQ(ask(RecallScene{"act"}, 10ms).outcome, Outcome::pending) << each;
 }
 
-// tests/bugs/dead-boxs-backlog-stops-the-others
-TEST_F(BesideADeadRack, DISABLED_AGainForAllReachesTheOthersThoughItsMailboxIsFull) {
+TEST_F(BesideADeadRack, AGainForAllReachesTheOthersThoughItsMailboxIsFull) {
   for (int each = 0; each < 1000; ++each)
     CORVANE_ASSERT(desk().submit(request(gains(1, rack(0)))).outcome == Outcome::pending);
   ask(gains(1, "*"));
   EXPECT_EQ(model.node(1).settings[0][Setting::gain], -100);
+}
+
+TEST_F(BesideADeadRack, ThousandsOfGainsLeaveItWithTheLastOfEachOutput) {
+  const auto gain = [&](int output, int value) {
+    return Patch{.settings = {{rack(0), static_cast<media::OutputId>(output), 1, Setting::gain, value}}};
+  };
+  const Reply lone = ask(gain(3, -700));
+  for (int each = 0; each < 2100; ++each)
+    ASSERT_EQ(desk().submit(request(gain(each % 3, -each))).outcome, Outcome::pending) << each;
+  model.node(0).power_on();
+  EXPECT_EQ(outcome_after(5s, lone), Outcome::acknowledged);
+  for (int output = 0; output < 3; ++output) EXPECT_EQ(model.node(0).settings[output][Setting::gain], -2097 - output);
+  EXPECT_EQ(model.node(0).settings[3][Setting::gain], -700);
 }
 
 TEST_F(BesideADeadRack, AnOldMuteStaysIfNoLaterOneHasItsOutput) {
@@ -98,7 +110,8 @@ TEST_F(BesideADeadRack, AnEarlyMuteThatIsDroppedDoesNotLastForEver) {
 TEST_F(BesideADeadRack, LargeRequestsFillItsMailboxSoonerAndStopNoMute) {
   Reply reply;
   int taken = 0;
-  while (taken < 100 && (reply = desk().submit(request(gains(8000, rack(0))))).outcome == Outcome::pending) ++taken;
+  while (taken < 100 && (reply = desk().submit(request(gains(8000 + taken, rack(0))))).outcome == Outcome::pending)
+    ++taken;
   EXPECT_LT(taken, 30);
   EXPECT_THAT(reply.reason, HasSubstr("no room for more: switch it on"));
   EXPECT_EQ(ask(gains(8000, rack(1)), 2s).outcome, Outcome::acknowledged);

@@ -1,5 +1,7 @@
 // Applies that a leader learns of only after it has taken patches, and outcomes that only the keepers have.
 #include "control/desk_fixture.hpp"
+#include "control/leader/mirror.hpp"
+#include "control/stored.hpp"
 
 namespace corvane::control::test {
 namespace {
@@ -412,6 +414,39 @@ TEST_F(WithKeepersAway, AStreamThatTheStoreDidNotKnowToBePatchedIsCutOnlyByTheVe
   apply([](Plant& it) { it.streams[6].removed = it.streams[7].removed = true; });
   heal();
   EXPECT_EQ(playing(0), (Feeds{stereo(0, 0), stereo(4, 1)}));
+}
+
+TEST_F(WithKeepersAway, TheStoreTellsTheNextLeaderThatTheEarlierVersionsSpareThatStream) {
+  ASSERT_EQ(ask(add(0, 4, 7)).outcome, Outcome::acknowledged);
+  cut({0});
+  reboot_with(model.controller(), {});
+  model.run_for(5s);
+  for (const int last : {6, 7}) {
+    const Blob file = model.edited_file([&](Plant& it) { it.streams[6].removed = it.streams[last].removed = true; });
+    EXPECT_NE(ask(ApplyShow{.file = file, .may_remove = {"*"}}).outcome, Outcome::unavailable);
+  }
+  model.controller().reboot();
+  model.run_for(3s);
+  std::vector<bool> spares;
+  for (const auto& [key, value] : model.store().contents) {
+    if (!key.starts_with(Mirror::prefix_of(desk().devices()[0].uid) + "mail/")) continue;
+    const proto::Op op = from_stored<proto::MailEntry>(value).value().op();
+    spares.push_back(std::ranges::count(op.sources(), "mix-7", &mapped::Source::name) > 0);
+  }
+  EXPECT_EQ(spares, (std::vector{true, true, true, false}));
+  heal();
+  EXPECT_EQ(playing(0), (Feeds{stereo(0, 0)}));
+}
+
+TEST_F(WithKeepersAway, ARefusalThatWaitsForThemSaysSoAndGivesItsReason) {
+  cut({2, 3});
+  const Reply reply = ask(ApplyShow{.switched_off = {"*"}, .mistake = "line 3 is wrong"}, 100ms);
+  EXPECT_EQ(reply.outcome, Outcome::pending);
+  EXPECT_EQ(reply.order, 0);
+  EXPECT_THAT(reply.reason, testing::AllOf(HasSubstr("will be refused"), HasSubstr("line 3"),
+                                           testing::Not(HasSubstr("switched-off"))));
+  heal();
+  EXPECT_EQ(desk().reply(reply.id).value().outcome, Outcome::refused);
 }
 
 TEST_F(WithKeepersAway, AChannelThatAnApplyRemovedDoesNotReturnInAPatchThatTheStoreHadLost) {

@@ -24,6 +24,18 @@ bool mark_outputs(const proto::Op& op, std::vector<bool>& marked) {
   return has_new;
 }
 
+/// What `op` sets, without the values, if it only sets gains and waits for nothing. Whatever refuses one such entry
+/// would refuse the next.
+std::optional<std::string> gains_set_by(const proto::Op& op) {
+  const auto sets_gain = [](const proto::Edit& it) { return sets(it, Setting::gain); };
+  if (!op.has_patch() || op.patch().restores() || op.has_at() || op.has_if_version() ||
+      !std::ranges::all_of(op.patch().edits(), sets_gain))
+    return std::nullopt;
+  proto::Op::Patch patch = op.patch();
+  for (proto::Edit& edit : *patch.mutable_edits()) edit.clear_value();
+  return patch.SerializeAsString();
+}
+
 std::string contents_of_version(proto::Op op) {
   op.mutable_show()->clear_id();
   op.mutable_show()->clear_number();
@@ -37,13 +49,17 @@ std::set<const Mailbox::Entry*> needless_requests(const Mailbox& mailbox, std::u
   std::vector<const Mailbox::Entry*> needless;
   std::set<std::pair<std::string_view, bool>> recalled;
   std::vector<bool> muted;
+  std::set<std::string> gains;
   for (auto each = mailbox.entries().rbegin(); each != mailbox.entries().rend() && each->first >= unsent; ++each) {
     const proto::Op& op = each->second.op;
     if (op.has_save() || op.has_erase() || op.patch().restores()) recalled.clear();
     const bool is_repeated = is_of_mutes(op) ? !mark_outputs(op, muted)
                                              : op.has_recall() && !op.scheduled() &&
                                                    !recalled.emplace(op.recall(), op.keeps_delays()).second;
-    if (is_repeated || op.has_end()) needless.push_back(&each->second);
+    // Anything else may rest on a gain, as an unmute does.
+    const std::optional<std::string> gain = gains_set_by(op);
+    if (!gain && !op.has_end()) gains.clear();
+    if (is_repeated || op.has_end() || (gain && !gains.insert(*gain).second)) needless.push_back(&each->second);
   }
   return {needless.begin() + std::min(kNewestSpared, std::ssize(needless) / 2), needless.end()};
 }

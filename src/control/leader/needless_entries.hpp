@@ -5,7 +5,8 @@
 
 namespace corvane::control {
 
-/// Bare receipts, recalls of a scene that is recalled again, and mutes whose outputs are all muted or unmuted again.
+/// Bare receipts, recalls of a scene that is recalled again, mutes whose outputs are all muted or unmuted again, and
+/// gains that are set again with only other gains in between.
 std::set<const Mailbox::Entry*> needless_requests(const Mailbox& mailbox, std::uint64_t unsent);
 
 /// The last entry, if it is a version of the show that says the same of this receiver as the entry before it, and as

@@ -431,6 +431,8 @@ std::string Outcomes::review_parts(Key key, const Found& found, LocalTime now) {
     const Mirror& mirror = place->second;
     const Receipt* receipt = mirror.receipt(key.first, key.second);
     if (receipt) take_receipt(key, mirror, *receipt);
+    if (const Receipt* inherited = receipt ? nullptr : receivers_.inherited_receipt(mirror, key.first, key.second))
+      take_receipt(key, mirror, *inherited);
     if (progress.outcome != Outcome::pending) continue;
 
     const bool is_near = mirror.link().reachable(now);

@@ -86,9 +86,11 @@ void Receivers::follow(const StoredShow& show, bool is_founded, bool is_from_nod
   freshness_.unsettle_all();
   // A receiver's table may prove to have streams that its mirror lacks, and its queued versions then name those as the
   // plant has them. So each must name now what the plant no longer has as it did.
-  const std::vector<Source> former = version_.take_reshaped();
+  const ServedVersion::Former former = version_.take_former();
   for (auto& [uid, mirror] : mirrors_) {
-    if (!former.empty()) mirror.name_in_versions(former);
+    if (!former.reshaped.empty()) mirror.name_in_versions(former.reshaped);
+    // Few tables are in doubt, so their queues can hold these for a later leader, too.
+    if (!former.removed.empty() && mirror.is_in_doubt()) mirror.name_in_versions(former.removed);
     queue_version(mirror, now);
     for (Mailbox::Entry& entry : to_queue_again[uid]) mirror.push(std::move(entry));
     requests_.note_mail(mirror);
@@ -129,6 +131,16 @@ LocalTime Receivers::run(bool may_lead, LocalTime now) {
   }
   const LocalTime next = dispatcher_.run(may_lead, now);
   return timer_.is_put_off() ? now : now < version_sent_by_ ? std::min(next, version_sent_by_) : next;
+}
+
+const proto::Receipt* Receivers::inherited_receipt(const Mirror& removed, RequestKey request,
+                                                   std::uint64_t digest) const {
+  if (!removed.device().removed) return nullptr;
+  for (const Uid uid : may_know(request, digest)) {
+    const proto::Receipt* receipt = at(uid).receipt(request, digest);
+    if (receipt && receipt->is_inherited() && at(uid).device().name == removed.device().name) return receipt;
+  }
+  return nullptr;
 }
 
 // ---- Mailboxes

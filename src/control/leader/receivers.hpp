@@ -61,6 +61,9 @@ class Receivers {
   /// Those that have a receipt or an entry of that request, and perhaps a few others.
   std::set<Uid> may_know(RequestKey request, std::uint64_t digest) const { return requests_.find(request, digest); }
 
+  /// The receipt of a `removed` receiver, if its box has handed that on to the next node of its name. Else null.
+  const proto::Receipt* inherited_receipt(const Mirror& removed, RequestKey request, std::uint64_t digest) const;
+
   /// Puts `op` into the mailbox. Unless it is `admitted`, the links' room is checked when its turn comes.
   void enqueue(Uid receiver, proto::Op op, bool admitted, LocalTime now, Version first_tried = 0,
                std::optional<Given> given = {});

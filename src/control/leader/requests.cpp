@@ -336,6 +336,7 @@ Reply Requests::resume(const Try& asked, const Traces& traces) {
   for (const Uid uid : listed) {
     const Mirror& mirror = receivers_.at(uid);
     const Receipt* receipt = mirror.receipt(asked.key, asked.digest);
+    if (!receipt && listed.size() > 1) receipt = receivers_.inherited_receipt(mirror, asked.key, asked.digest);
     // Only a client that is still waiting can be told that its request is lost with a receiver that was never heard.
     const bool is_in_doubt =
         !asked.request.is_known_to_be_open() || (mirror.may_lack_receipts() && outcomes_.is_retry(asked.key));

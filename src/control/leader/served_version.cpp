@@ -50,12 +50,15 @@ void ServedVersion::follow(const StoredShow& show, bool is_founded) {
   file_ = is_founded ? 0 : key_of(std::string(show.document.begin(), show.document.end()));
 }
 
-std::vector<Source> ServedVersion::take_reshaped() {
+ServedVersion::Former ServedVersion::take_former() {
   const std::map<StreamKey, Source> before = std::exchange(sources_, sources_of(plant_));
+  Former former{.reshaped = reshaped(before, sources_), .removed = {}};
   for (const auto& [key, source] : before) {
-    if (!sources_.contains(key)) removed_.insert_or_assign(key, Removed{source, show_.version});
+    if (sources_.contains(key)) continue;
+    removed_.insert_or_assign(key, Removed{source, show_.version});
+    former.removed.push_back(source);
   }
-  return reshaped(before, sources_);
+  return former;
 }
 
 bool ServedVersion::is_run_by(const Mirror& mirror) const {

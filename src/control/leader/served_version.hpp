@@ -27,8 +27,12 @@ class ServedVersion {
   bool would_end_fork(const StoredShow& next) const;
   /// The plant is now that of `show`.
   void follow(const StoredShow& show, bool is_founded);
-  /// The sources, in their former shape, that the plant has reshaped since the last call.
-  std::vector<Source> take_reshaped();
+  struct Former {
+    std::vector<Source> reshaped;
+    std::vector<Source> removed;
+  };
+  /// The sources, as they were, that the plant has changed since the last call.
+  Former take_former();
 
   bool is_founded() const { return is_founded_; }
   const std::optional<media::SampleTime>& accepted() const { return accepted_; }

@@ -440,7 +440,10 @@ Reply Applies::record(Reply outcome, std::uint64_t digest) {
 
 Reply Applies::while_committing(Reply outcome) const {
   const Verdict enough = check_keepers(context_.shared.latest().version(), false);
-  const std::string waits = enough ? "the show's keepers are saving its outcome" : enough.error().reason;
+  std::string waits = enough ? "the show's keepers are saving its outcome" : enough.error().reason;
+  // No `switched_off` excuses a keeper from saving a refusal.
+  if (outcome.outcome == Outcome::refused)
+    waits = "it will be refused once most keepers of the show are on, and have saved that: " + outcome.reason;
   if (!outcome.receivers.empty() && outcome.receivers.front().receiver == Progress::kTheShow)
     outcome.receivers.front() = {std::string(Progress::kTheShow), Outcome::pending, waits};
   outcome.outcome = Outcome::pending;
