@@ -215,6 +215,7 @@ Verdict PacketIntake::refuse(Subscription& subscription, Bytes packet, LocalTime
 Verdict PacketIntake::take_foreign(Subscription& subscription, Leg leg, const wire::Datagram& datagram,
                                    LocalTime arrived) {
   const bool is_sound = subscription.repacketiser->is_sound(datagram.payload);
+  if (!is_sound) subscription.repacketiser->note_unsound(leg, datagram.payload);
   if (!is_sound || !is_from_its_foreign_sender(subscription, leg, datagram, arrived)) {
     refuse(subscription, datagram.payload, arrived);
     return is_sound ? Verdict::unwanted : Verdict::malformed;

@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <utility>
 
+#include "media/latency.hpp"
 #include "media/packetiser.hpp"
 
 namespace corvane::media {
@@ -41,6 +42,9 @@ Repacketiser::Repacketiser(const Stream& stream, Duration latency)
     raster_.emplace(std::get<VideoFormat>(format_));
     their_unit_bytes_ = dialect_.bits / 2;
     our_unit_bytes_ = kGroupBytes;
+    const PictureProof proof(std::get<VideoFormat>(format_), dialect_.bits);
+    pictures_ = {proof, proof};
+    frames_.resize(cadence_.packets_in(kLongestLatency + kMostEarly) / cadence_.packets_per_frame() + 2);
   }
   Buffer buffer = buffer_for(stream, latency);
   set_latency(latency, buffer);
@@ -81,14 +85,11 @@ bool Repacketiser::is_sound(Bytes packet) const {
   const std::uint8_t type = rtp->header.payload_type;
   if (type != dialect_.payload_type && type != dialect_.second_payload_type && !dialect_.is_presumed()) return false;
   if (!raster_) return !rtp->payload.empty() && rtp->payload.size() % their_unit_bytes_ == 0;
-  return wire::for_each_segment(rtp->payload, [this](wire::RowSegment segment, Bytes) { return fits(segment); });
+  return pictures_.red.fits(rtp->payload);
 }
 
-bool Repacketiser::fits(wire::RowSegment segment) const {
-  const auto& video = std::get<VideoFormat>(format_);
-  return segment.row < video.height && segment.first_pixel % kGroupPixels == 0 &&
-         segment.bytes % their_unit_bytes_ == 0 &&
-         segment.first_pixel + segment.bytes / their_unit_bytes_ * kGroupPixels <= video.width;
+void Repacketiser::note_unsound(Leg leg, Bytes packet) {
+  if (const auto rtp = wire::parse_rtp(packet); rtp && raster_) pictures_[leg].note_misfit(rtp->header);
 }
 
 std::span<const Repacketiser::Whole> Repacketiser::take(Leg leg, Bytes packet, ShowTime arrival, Duration shift) {
@@ -97,7 +98,7 @@ std::span<const Repacketiser::Whole> Repacketiser::take(Leg leg, Bytes packet, S
   arrival_ = arrival - shift;
   completed_.clear();
   if (!is_in_sequence(leg, rtp.header)) return {};
-  if (raster_ || bears_out(leg, rtp)) cut(leg, rtp.header, rtp.payload, arrival_);
+  if (raster_ ? pictures_[leg].bears_out(rtp) : bears_out(leg, rtp)) cut(leg, rtp.header, rtp.payload, arrival_);
   return completed_;
 }
 
@@ -168,7 +169,9 @@ void Repacketiser::change_shift(Duration shift) {
   newest_ = resume_from_ = 0;
   latest_ = {};
   // Packet numbers that are past will come again, with other content.
-  if (jump < -latency_) std::ranges::fill(slots_, Slot{});
+  if (jump >= -latency_) return;
+  std::ranges::fill(slots_, Slot{});
+  std::ranges::fill(frames_, Frame{});
 }
 
 // A copy from one timestamp wrap ago has a fresh timestamp, but not the sequence number of the packets around it.
@@ -273,10 +276,18 @@ void Repacketiser::cut(Leg leg, const wire::RtpHeader& header, Bytes payload, Sh
   }
   if (!raster_) return take_samples(stamp, payload);
   const PacketNumber first = cadence_.first_from(stamp);
+  if (!claim_frame(first, header.timestamp)) return;
   wire::for_each_segment(payload, [&](wire::RowSegment segment, Bytes pixels) {
     take_pixels(first, segment, pixels);
     return true;
   });
+}
+
+bool Repacketiser::claim_frame(PacketNumber first, std::uint32_t timestamp) {
+  Frame& frame = frames_[static_cast<std::size_t>(first / cadence_.packets_per_frame()) % frames_.size()];
+  if (frame.first > first && cadence_.deadline(first, latency_) <= arrival_) return false;
+  if (frame.first != first) frame = {first, timestamp};
+  return frame.timestamp == timestamp;
 }
 
 // A slip leaves out a whole frame, so that it is always reported as a gap and never passes for unbroken sound.

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "media/foreign_clock.hpp"
+#include "media/picture_proof.hpp"
 #include "media/raster.hpp"
 #include "wire/rtp.hpp"
 
@@ -47,6 +48,9 @@ class Repacketiser {
   /// Whether `packet` is RTP of this stream's type and shape.
   bool is_sound(Bytes packet) const;
 
+  /// For one that is not.
+  void note_unsound(Leg leg, Bytes packet);
+
   /// The packets of ours that a sound one completes on `leg`. They last until the next call.
   /// They are in the sender's count, which is behind the receiver's count of `arrival` by `shift`.
   std::span<const Whole> take(Leg leg, Bytes packet, ShowTime arrival, Duration shift);
@@ -79,7 +83,9 @@ class Repacketiser {
 
   /// Whether the last packet on `leg` did not follow on from the one before, if both had the route's format, or has
   /// another sample rate or offset.
-  bool has_wrong_format(Leg leg) const { return proofs_[leg].is_wrong || clock_.is_not_as_described(); }
+  bool has_wrong_format(Leg leg) const {
+    return (raster_ ? pictures_[leg].is_wrong() : proofs_[leg].is_wrong) || clock_.is_not_as_described();
+  }
 
   bool has_same_last_packet() const;
 
@@ -112,6 +118,12 @@ class Repacketiser {
     FormatProof proof;
   };
 
+  /// The picture that one of our frames is made of. Two whose timestamps are near would otherwise be mixed.
+  struct Frame {
+    PacketNumber first = -1;
+    std::uint32_t timestamp = 0;
+  };
+
   void take_over(const Terms::Begun& begun);
   void change_shift(Duration shift);
   bool is_in_sequence(Leg leg, const wire::RtpHeader& header);
@@ -126,7 +138,7 @@ class Repacketiser {
   void take_pixels(PacketNumber frame, wire::RowSegment segment, Bytes pixels);
   void place(PacketNumber packet, std::size_t units, std::size_t first, Bytes piece);
   void widen(Bytes piece, std::uint8_t* out) const;
-  bool fits(wire::RowSegment segment) const;
+  bool claim_frame(PacketNumber first, std::uint32_t timestamp);
 
   Format format_;
   Dialect dialect_;
@@ -143,6 +155,8 @@ class Repacketiser {
   std::vector<std::uint8_t> contents_;
   PacketNumber newest_ = 0;
   PacketNumber resume_from_ = 0;  ///< after a slip
+  PerLeg<PictureProof> pictures_;
+  std::vector<Frame> frames_;
   PerLeg<FormatProof> proofs_;
   std::vector<PassedOver> passed_over_;
   PerLeg<std::array<std::optional<wire::RtpHeader>, kRecent>> recent_;  ///< by sequence number

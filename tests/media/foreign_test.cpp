@@ -297,12 +297,20 @@ TEST_F(Foreign, RowsMayBeCutAnywhereAndDamagedHeadersNeverReachOutsideThePicture
   std::ranges::generate(picture, [&] { return static_cast<std::uint8_t>(random.next()); });
   const auto timestamp = static_cast<std::uint32_t>(kNoon.ns / 1'000'000'000 * 90'000 + kOffset + 1800 + 77);
 
+  std::uint16_t sequence = 0;
+  for (const Leg leg : kLegs) {  // the end of the picture before, which shows the format
+    std::vector<std::uint8_t> bytes(wire::kRtpHeaderSize + 8 + 5);
+    const MutableBytes payload = wire::write_rtp({.payload_type = 96, .timestamp = timestamp - 1800}, bytes);
+    wire::write_raw_video(0, {{wire::RowSegment{5, 4, 1282}}, 1}, payload);
+    bench.deliver(kNoon + 20ms, leg, stream, bytes);
+  }
   for (int group = 0, groups = 0; group < 642 * 5; group += groups) {
     groups = std::min(1 + static_cast<int>(random.next() % 290), 642 - group % 642);
     const wire::RowSegment segment{static_cast<std::uint16_t>(5 * groups), static_cast<std::uint16_t>(group / 642),
                                    static_cast<std::uint16_t>(group % 642 * 2)};
     std::vector<std::uint8_t> bytes(wire::kRtpHeaderSize + 8 + segment.bytes);
-    const MutableBytes payload = wire::write_rtp({.payload_type = 96, .timestamp = timestamp}, bytes);
+    const MutableBytes payload =
+        wire::write_rtp({.payload_type = 96, .sequence = ++sequence, .timestamp = timestamp}, bytes);
     std::copy_n(&picture[5 * group], segment.bytes, wire::write_raw_video(0, {{segment}, 1}, payload).begin());
     bench.deliver(kNoon + 25ms, Leg::red, stream, bytes);
     for (int harms = 0; harms < 200; ++harms) {
