@@ -38,7 +38,7 @@ constexpr double kNearer = 20e-6;
 /// A rate that has been proved so many times too far off is wrong, though the line rests on one ramp.
 constexpr double kBeyondDoubt = 1.5;
 
-/// A lag that rises by less than so many times its spread may only have slipped.
+/// A lag that moves by less than so many times its spread may only have slipped.
 constexpr double kStraight = 6;
 
 /// The first ramps have shown the troughs by then.
@@ -121,7 +121,8 @@ void ArrivalFit::follow_sawtooth(Point last) {
       line_ = fit(newest(count_));
     }
     const double rise = (rate - proved_rate_) * (last.time - points_.front().time);
-    const bool may_be_slips = rise > 0 && rise < kStraight * spread_about(rate);
+    // A step of the lag is no rate: no line fits the points about it, and the old rate fits those after it.
+    const bool may_be_slips = !fits(rate) || fits(proved_rate_) || std::abs(rise) < kStraight * spread_about(rate);
     if (may_be_slips) rate = std::clamp(by_line, proved_rate_ - kCrystals, proved_rate_ + kCrystals);
     if (!may_be_slips) proved_rate_ = rate;
   }
@@ -143,7 +144,7 @@ void ArrivalFit::follow_sawtooth(Point last) {
 double ArrivalFit::spread_about(double rate) {
   const std::span residuals = std::span(sorted_).first(count_);
   std::ranges::transform(newest(count_), residuals.begin(), [&](Point it) { return it.lag - rate * it.time; });
-  const auto high = residuals.end() - 1 - std::ssize(residuals) / 10;
+  const auto high = residuals.end() - 1 - std::max<std::ptrdiff_t>(std::ssize(residuals) / 10, 1);
   std::ranges::nth_element(residuals, high);
   return *high - std::ranges::min(residuals);
 }

@@ -22,6 +22,9 @@ constexpr std::int64_t kSegmentsAhead = 2;
 constexpr Duration kSilence = 100ms;
 constexpr Duration kAbsence = 500ms;
 
+/// A busy sender may pause for so long.
+constexpr Duration kWithinABurst = 10ms;
+
 /// A feed that comes this much earlier than usual, for so many windows, jumps to its new delay.
 constexpr double kMostEarlySeconds = 0.05;
 constexpr int kWindowsEarly = 4;
@@ -81,6 +84,7 @@ bool FeedTracker::hear(Leg leg, std::uint32_t timestamp, std::size_t frames, Sho
     is_run_over_ = may_lead && arrived - last_kept_ > kSilence;
     return false;
   }
+  if (!legs_.red.quickest && !legs_.blue.quickest) window_first_heard_ = arrived;
   last_kept_ = std::max(last_kept_, arrived);
   slowest_ = std::max(slowest_, time - static_cast<double>(first) / kRate);
   LegState& own = legs_[leg];
@@ -114,10 +118,20 @@ void FeedTracker::begin_run(std::uint32_t timestamp, ShowTime arrived) {
 
 void FeedTracker::advance(ShowTime now, bool may_play) {
   window_ = sample_at(now).n / FeedBuffer::kSegmentSamples;
-  if (legs_.red.quickest || legs_.blue.quickest) end_window();
+  if ((legs_.red.quickest || legs_.blue.quickest) && !may_cut_a_burst(now)) end_window();
   if (is_run_over_) buffered_.reset();
   if (!is_run_over_ && !buffered_ && may_play && fit_.is_rate_within(kMostRateError)) start_playing(now);
   if (buffered_) plan_until(window_ + 1 + kSegmentsAhead, now);
+}
+
+/// Only a burst's last packet shows the clock. So a window that has just the start of one runs on into the next.
+bool FeedTracker::may_cut_a_burst(ShowTime now) const {
+  const Duration span = last_kept_ - window_first_heard_;
+  if (now - last_kept_ > kWithinABurst || span > FeedBuffer::kSegment / 2) return false;
+  return std::ranges::any_of(kLegs, [&](Leg leg) {
+    const LegState& own = legs_[leg];
+    return own.quickest && own.slowest + usual_lag_ - own.quickest->lag > seconds(span);
+  });
 }
 
 void FeedTracker::end_window() {

@@ -73,6 +73,7 @@ class FeedTracker {
   };
 
   void begin_run(std::uint32_t timestamp, ShowTime arrived);
+  bool may_cut_a_burst(ShowTime now) const;
   void end_window();
   void follow_clock(Leg quickest);
   bool has_slowed(bool is_too_late);
@@ -100,7 +101,8 @@ class FeedTracker {
   PerLeg<LegState> legs_;
 
   std::int64_t window_ = 0;  ///< they are numbered as the segments are
-  double slowest_ = 0;       ///< in this window, the greatest lag of a packet's first sample
+  ShowTime window_first_heard_;
+  double slowest_ = 0;  ///< in this window, the greatest lag of a packet's first sample
   std::array<double, ArrivalFit::kFewestPoints> spreads_{};          ///< of the lags in each of the last windows
   std::array<double, ArrivalFit::kFewestPoints> bursts_{};           ///< the same on the quickest leg alone
   boost::container::static_vector<ArrivalFit::Point, 600> history_;  ///< each window's quickest, through any steps
