@@ -1,6 +1,11 @@
 #include "native/file_player.hpp"
 
+#include <sys/stat.h>
+
 #include <algorithm>
+#include <ctime>
+
+#include "show/sound_check.hpp"
 
 namespace corvane::native {
 namespace {
@@ -11,9 +16,25 @@ using Mode = media::Playback::Mode;
 constexpr std::int64_t kAhead = media::samples_in(3s);
 constexpr std::int64_t kBehind = media::samples_in(2s);  // a sender catches up for as long as the longest latency
 
+/// A file that does not say how long it is counts as whole once nothing has been written to it for this long.
+constexpr std::time_t kQuietSeconds = 3;
+
+Result<> check_whole(const std::filesystem::path& file) {
+  struct stat facts {};
+  if (stat(file.c_str(), &facts) != 0 || !S_ISREG(facts.st_mode)) return {};
+  const show::FileEnd end = show::end_of_file(file);
+  if (end == show::FileEnd::cut)
+    return fail("{} is shorter than it says; wait until it has been copied, or copy it again", file.string());
+  if (end == show::FileEnd::unstated && std::abs(std::time(nullptr) - facts.st_ctime) <= kQuietSeconds)
+    return fail("{} may still be being copied", file.string());
+  return {};
+}
+
 }  // namespace
 
+// The end is checked first, since a copy could finish between the two.
 Result<FilePlayer> FilePlayer::open(const std::filesystem::path& file, std::uint16_t channels) {
+  if (const Result<> whole = check_whole(file); !whole) return tl::unexpected(whole.error());
   return SoundFile::open(file, channels).and_then([](std::unique_ptr<SoundFile> sound) {
     FilePlayer player;
     player.is_streamed_ = sound->frames() > 2 * (kAhead + kBehind);

@@ -12,6 +12,7 @@ namespace corvane::native {
 namespace {
 
 constexpr int kRoundsBetweenTries = 100;
+constexpr std::size_t kMostTroubles = 8;
 
 }  // namespace
 
@@ -38,17 +39,21 @@ InputFiles::InputFiles(const show::Show& show, std::filesystem::path folder, Sup
   for (const show::Stream& stream : show.streams) at_start_[media::ssrc_of(stream.media)] = stream.wav;
 }
 
+bool InputFiles::File::note_trouble(const std::string& text) {
+  if (troubles.size() == kMostTroubles && !troubles.contains(text)) return false;
+  const auto [kept, is_new] = troubles.insert(text);
+  trouble = &*kept;
+  return is_new;
+}
+
 void InputFiles::read_files(const std::stop_token& stop) {
   for (std::uint64_t round = 0; !stop.stop_requested(); ++round, std::this_thread::sleep_for(10ms)) {
     to_read_.update();
     for (const auto& [ssrc, file] : to_read_.get().by_ssrc) {
-      if (file->places.empty() || (file->has_failed && !file->is_read && round % kRoundsBetweenTries != 0)) continue;
+      if (file->places.empty() || (file->has_failed() && !file->is_read && round % kRoundsBetweenTries != 0)) continue;
       const Result<> done = read(*file, to_read_.get());
-      if (!done && !file->has_failed) {
+      if (!done && file->note_trouble(done.error().message))
         spdlog::error("{}; its stream is not sent", done.error().message);
-        file->trouble = done.error().message;
-        file->has_failed = true;
-      }
       file->is_tried = true;
     }
     if (to_read_.get().schedule.transport.last_command().mode == media::Playback::Mode::play)
@@ -57,7 +62,7 @@ void InputFiles::read_files(const std::stop_token& stop) {
 }
 
 Result<> InputFiles::read(File& file, const Files& files) const {
-  if (!file.player || (file.has_failed && !file.is_read)) {
+  if (!file.player || (file.has_failed() && !file.is_read)) {
     Result<FilePlayer> player = FilePlayer::open(first_found(file.places), file.channels);
     if (!player) return tl::unexpected(player.error());
     file.player = std::move(*player);
@@ -96,9 +101,8 @@ void InputFiles::follow(const control::NodeSettings& settings) {
     file = std::make_shared<File>();
     file->places = std::move(places);
     if (file->places.empty()) {
-      file->trouble = fmt::format("\"{}\" has no input{}", input.source.name,
-                                  audio ? "; give the device --card or --jack, or the stream a `wav`" : "");
-      file->has_failed = true;
+      file->note_trouble(fmt::format("\"{}\" has no input{}", input.source.name,
+                                     audio ? "; give the device --card or --jack, or the stream a `wav`" : ""));
       continue;
     }
     file->channels = audio->channels;
@@ -148,7 +152,7 @@ void InputFiles::set_standing(media::FileStanding standing) {
 std::string_view InputFiles::trouble() const {
   if (!files_.why_stopped.empty() && !files_.with_wav.empty()) return files_.why_stopped;
   for (const auto& [ssrc, file] : files_.by_ssrc) {
-    if (file->has_failed && (!file->is_read || file->is_behind)) return file->trouble;
+    if (file->has_failed() && (!file->is_read || file->is_behind)) return *file->trouble.load();
     if (file->is_behind) return "the disk is too slow for its WAV files";
   }
   return {};

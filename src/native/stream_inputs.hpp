@@ -8,6 +8,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <set>
 #include <thread>
 #include <vector>
 
@@ -43,15 +44,19 @@ class InputFiles {
   };
 
   struct File {
+    /// False if that is no news. For one thread at a time.
+    bool note_trouble(const std::string& text);
+    bool has_failed() const { return trouble != nullptr; }
+
     std::vector<std::filesystem::path> places;  ///< none if the stream has no input
     std::uint16_t channels = 0;
     std::optional<FilePlayer> player;
     std::atomic<bool> is_tried = false;
     std::atomic<bool> is_read = false;
-    std::string trouble;  ///< of the first try. It is not written again once `has_failed` is set
-    std::atomic<bool> has_failed = false;
-    std::atomic<bool> is_behind = false;  ///< its last packet had not been read in time
-    std::atomic<SampleMap> read_by{};     ///< the map by which the file was last read ahead
+    std::set<std::string> troubles;                     ///< all that it has had, since control may be reading any
+    std::atomic<const std::string*> trouble = nullptr;  ///< the latest
+    std::atomic<bool> is_behind = false;                ///< its last packet had not been read in time
+    std::atomic<SampleMap> read_by{};                   ///< the map by which the file was last read ahead
   };
 
   struct Files {

@@ -5,6 +5,7 @@
 
 #include <fstream>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "media/packetiser.hpp"
@@ -104,19 +105,84 @@ bool is_read_to_its_end(const RawFile& file, const SndfileHandle& sound) {
          static_cast<std::uint64_t>(sound.frames()) * (bytes_a_second / sound.samplerate()) + kHeader >= file.size();
 }
 
-}  // namespace
-
-bool is_cut_flac(const std::filesystem::path& path) {
-  SndfileHandle sound(::open(path.c_str(), O_RDONLY | O_CLOEXEC), true);
-  if ((sound.format() & SF_FORMAT_TYPEMASK) != SF_FORMAT_FLAC) return false;
+bool is_cut_flac(const std::filesystem::path& path, SndfileHandle& sound, bool has_tag) {
   constexpr sf_count_t kFrames = 4096;
   std::vector<float> samples(kFrames * sound.channels());
   if (sound.seek(sound.frames() - 1, SEEK_SET) >= 0 && sound.readf(samples.data(), 1) == 1) return false;
   // A seek also fails in a whole file that has a long tag.
+  if (!has_tag) return true;
   SndfileHandle again(::open(path.c_str(), O_RDONLY | O_CLOEXEC), true);
   sf_count_t left = sound.frames();
   for (sf_count_t got = 1; got > 0; left -= got) got = again.readf(samples.data(), kFrames);
   return left > 0;
+}
+
+/// Where the chunk of that `name` ends in a WAV or an AIFF. Nothing if it was written to a pipe, which leaves a count
+/// of zero, or one near the largest that 31 or 32 bits can hold.
+std::optional<std::uint64_t> end_of_chunk(RawFile& file, std::uint64_t start, std::string_view name) {
+  constexpr std::uint64_t kNear = 1 << 24;
+  const bool is_little = file.text(start, 4) == "RIFF";
+  for (std::uint64_t at = start + 12, size = 0; at < file.size(); at += 8 + size + size % 2) {
+    size = is_little ? file.little_endian(at + 4, 4) : file.big_endian(at + 4);
+    if (file.text(at, 4) != name) continue;
+    const bool is_placeholder = size == 0 || size % (std::uint64_t{1} << 31) >= (std::uint64_t{1} << 31) - kNear ||
+                                size == std::uint64_t{1} << 31;
+    return is_placeholder ? std::nullopt : std::optional(at + 8 + size);
+  }
+  return std::nullopt;
+}
+
+std::optional<std::uint64_t> end_of_caf(RawFile& file) {
+  for (std::uint64_t at = 8, size = 0; at < file.size(); at += 12 + size) {
+    size = file.big_endian(at + 4) << 32 | file.big_endian(at + 8);
+    if (size >> 62 != 0) break;
+    if (file.text(at, 4) == "data") return at + 12 + size;
+  }
+  return std::nullopt;
+}
+
+/// Whether an Ogg ends with the whole of a page that says that it is the last (RFC 3533, 6).
+bool has_last_page(RawFile& file) {
+  constexpr std::uint64_t kLongestPage = 65'307;
+  const std::uint64_t from = file.size() - std::min(file.size(), kLongestPage);
+  const std::size_t found = file.text(from, kLongestPage).rfind("OggS");
+  if (found == std::string::npos) return false;
+  const std::uint64_t page = from + found;
+  const std::string lengths = file.text(page + 27, file.little_endian(page + 26, 1));
+  std::uint64_t end = page + 27 + lengths.size();
+  for (const char length : lengths) end += static_cast<std::uint8_t>(length);
+  return (file.little_endian(page + 5, 1) & 4) != 0 && end <= file.size();
+}
+
+/// How many bytes the header says that the file has, up to the end of its sound.
+std::optional<std::uint64_t> stated_size(RawFile& file, std::uint64_t start, int kind) {
+  if (kind == SF_FORMAT_WAV || kind == SF_FORMAT_WAVEX) return end_of_chunk(file, start, "data");
+  if (kind == SF_FORMAT_AIFF) return end_of_chunk(file, start, "SSND");
+  if (kind == SF_FORMAT_CAF) return end_of_caf(file);
+  if (kind != SF_FORMAT_RF64 && kind != SF_FORMAT_W64) return std::nullopt;
+  const std::uint64_t size = file.little_endian(start + (kind == SF_FORMAT_RF64 ? 20 : 16), 8);
+  return size == 0 || size >> 62 != 0 ? std::nullopt : std::optional(size);
+}
+
+}  // namespace
+
+FileEnd end_of_file(const std::filesystem::path& path) {
+  constexpr std::uint64_t kMostMiscounted = 128;  // some programs count the header as sound
+  SndfileHandle sound(::open(path.c_str(), O_RDONLY | O_CLOEXEC), true);
+  const int kind = sound.format() & SF_FORMAT_TYPEMASK;
+  RawFile file(path);
+  const std::uint64_t start = file.after_tags(0);
+  if (kind == SF_FORMAT_FLAC && sound.frames() != SF_COUNT_MAX)
+    return is_cut_flac(path, sound, start > 0) ? FileEnd::cut : FileEnd::whole;
+  if (kind == SF_FORMAT_MPEG) {
+    const std::string first = file.text(start, 64);
+    const bool has_length = first.find("Xing") != std::string::npos || first.find("Info") != std::string::npos;
+    return has_length ? FileEnd::whole : FileEnd::unstated;
+  }
+  if (kind == SF_FORMAT_OGG) return has_last_page(file) ? FileEnd::whole : FileEnd::unstated;
+  const std::optional<std::uint64_t> size = stated_size(file, start, kind);
+  if (!size) return FileEnd::unstated;
+  return *size > file.size() + kMostMiscounted ? FileEnd::cut : FileEnd::whole;
 }
 
 Result<std::int64_t> check_sound(const std::filesystem::path& path, const SndfileHandle& sound) {

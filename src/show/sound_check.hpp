@@ -11,7 +11,13 @@ namespace corvane::show {
 /// `sound` is the file at `path`, opened with no error. Returns how many frames it has.
 Result<std::int64_t> check_sound(const std::filesystem::path& path, const SndfileHandle& sound);
 
-/// Whether it is a FLAC that lacks its last frame. A plan refuses that, but a sender plays what it can.
-bool is_cut_flac(const std::filesystem::path& path);
+enum class FileEnd : std::uint8_t {
+  whole,
+  cut,       ///< it holds less than it says, as while it is being copied
+  unstated,  ///< nothing in it says how long it should be
+};
+
+/// An MP3 that states its length counts as whole, since check_sound() compares that.
+FileEnd end_of_file(const std::filesystem::path& path);
 
 }  // namespace corvane::show

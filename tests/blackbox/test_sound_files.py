@@ -70,11 +70,19 @@ def test_an_mp3_that_begins_within_a_frame_is_refused_since_its_sender_could_not
     assert "holds no audio that can be read" in complaint(file)
 
 
-@pytest.mark.parametrize("name", ["a.mp3", "a.flac"])
-def test_a_compressed_file_that_is_shorter_than_it_says_is_refused(tmp_path, name):
+@pytest.mark.parametrize("name", ["a.mp3", "a.flac", "a.wav", "a.aiff", "a.w64"])
+def test_a_file_that_is_shorter_than_it_says_is_refused(tmp_path, name):
     file = export(tmp_path / name)
     os.truncate(file, file.stat().st_size // 2)
     assert "cut off" in complaint(file)
+
+
+@pytest.mark.parametrize("kind", ["wav", "aiff", "wav -rf64 always"])
+def test_a_file_that_was_written_to_a_pipe_is_not_taken_for_one_that_was_cut(tmp_path, kind):
+    tone = ("ffmpeg", "-nostdin", "-v", "error", "-f", "lavfi", "-i", "sine=r=48000:d=1", "-f", *kind.split(), "-")
+    file = tmp_path / "a.wav"
+    file.write_bytes(subprocess.run(tone, check=True, capture_output=True).stdout)
+    assert "cut off" not in (complaint(file) or "")
 
 
 def test_a_whole_flac_with_a_long_tag_is_taken(tmp_path):

@@ -191,14 +191,5 @@ TEST_F(LongFile, ThatIsWrittenOverIsNeverReadByItsOldHeader) {
   EXPECT_THAT(play(player, 17s), ElementsAre());
 }
 
-TEST_F(LongFile, ThatIsCutShortPlaysWhatItHasOnEveryLoop) {
-  write(SF_FORMAT_FLAC | SF_FORMAT_PCM_16);
-  std::filesystem::resize_file(path_, std::filesystem::file_size(path_) / 2);
-  FilePlayer player = FilePlayer::open(path_, 1).value();
-  EXPECT_THAT(play(player, 1s), ElementsAre(0x12, 0x34, 0));
-  EXPECT_THAT(play(player, 20s), ElementsAre());
-  EXPECT_THAT(play(player, 35s), ElementsAre(0x12, 0x34, 0));
-}
-
 }  // namespace
 }  // namespace corvane::native

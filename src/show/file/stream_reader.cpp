@@ -91,8 +91,9 @@ void read_wav(Table& block, const Draft& draft, Stream& stream, media::AudioForm
     if (!copy.string().starts_with("..") && is_regular_file(original, unreadable)) stream.wav = original;
   }
   const int channels = check_wav(*wav, stream.wav);
-  if (!draft.wavs_may_be_missing && is_cut_flac(stream.wav))
-    wav->reject("{} is a FLAC whose end has been cut off; copy it again", stream.wav.string());
+  if (!draft.wavs_may_be_missing && end_of_file(stream.wav) == FileEnd::cut)
+    wav->reject("{} is shorter than it says, so its end has been cut off; copy or export it again",
+                stream.wav.string());
   if (const auto given = block.find("channels"); given && channels != format.channels) {
     given->reject("{} has {} channels, not {}; leave `channels` out", wav->text(), channels, format.channels);
   }
