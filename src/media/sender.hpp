@@ -73,6 +73,9 @@ class Sender {
     written_until_ = written_until;
   }
 
+  /// The times that it is given are behind by this much. A longer delay must not put its next burst off again.
+  void note_delay(Duration delay) { next_burst_ += std::exchange(delay_, delay) - delay; }
+
   /// For a sender that is given a time which is ahead by Cadence::head_start(). Displays allow for that only after a
   /// while, so the backlog that a renumbering makes is not skipped.
   void allow_for(Duration head_start) { allowance_ = head_start; }
@@ -281,6 +284,7 @@ class Sender {
   LatencyRange latencies_;  ///< of all receivers
   Duration allowance_{};
   Duration hold_{};
+  Duration delay_{};
   SenderInfo info_;
   std::optional<SampleTime> written_until_;
   bool has_only_a_file_ = false;

@@ -10,6 +10,9 @@ namespace corvane::native {
 namespace {
 
 constexpr std::size_t kSpareRings = 14;
+constexpr std::size_t kMostLargeRings = 96;
+/// So that every display of a wall can change its format or its delay at several recalls in a row.
+constexpr std::size_t kSmallRingsForADisplay = 6;
 
 /// A ring stays lent this long after its last picture's time, for a reader that is late.
 constexpr std::int64_t kKeptFor = media::samples_in(1s);
@@ -21,24 +24,23 @@ std::uint16_t quarter_of(media::SampleTime sample) {
   return static_cast<std::uint16_t>(sample.n / (media::kSampleRate / 4));
 }
 
-std::uint32_t layout_of(const PictureRing::Picture& picture, const media::Block& block) {
-  // A route's two sources fill in for each other, so they share a ring.
-  const Uid stream = block.precedence == media::Precedence::only ? block.route.stream.uid : 0;
+// A display's streams follow each other by their stamps, so those of one layout never want the same place.
+std::uint32_t layout_of(const PictureRing::Picture& picture) {
   const media::VideoFormat& format = picture.format;
-  const std::array<std::int64_t, 6> facts{stream,
-                                          static_cast<std::int64_t>(picture.depth),
-                                          format.width,
-                                          format.height,
-                                          format.rate_numerator,
-                                          format.rate_denominator};
+  const std::array<std::int64_t, 5> facts{static_cast<std::int64_t>(picture.depth), format.width, format.height,
+                                          format.rate_numerator, format.rate_denominator};
   return static_cast<std::uint32_t>(XXH3_64bits(facts.data(), sizeof facts)) | 1U;
 }
 
 }  // namespace
 
 void DisplayRings::grow_for(std::size_t outputs) {
-  while (outputs > 0 && rings_.all().size() < std::min(2 * outputs + kSpareRings, kMostRings))
-    rings_.add(std::make_unique<Ring>());
+  if (outputs == 0) return;
+  // The small ones come first, so that they are chosen for what they can hold.
+  const std::size_t small = std::min(kSmallRingsForADisplay * outputs, kMostRings - kMostLargeRings);
+  while (rings_.all().size() - large_rings_ < small) rings_.add(std::make_unique<Ring>(PictureRing::kSmallBytes));
+  for (; large_rings_ < std::min(2 * outputs + kSpareRings, kMostLargeRings); ++large_rings_)
+    rings_.add(std::make_unique<Ring>(PictureRing::kLargeBytes));
 }
 
 bool DisplayRings::put(const media::Block& block) {
@@ -48,7 +50,7 @@ bool DisplayRings::put(const media::Block& block) {
   if (!picture) return false;
   picture->captured = picture->captured + (picture->shown - block.fire);  // see media::Displacement
   picture->output = block.route.output;
-  PictureRing* ring = ring_for(*picture, layout_of(*picture, block));
+  PictureRing* ring = ring_for(*picture, layout_of(*picture));
   const auto position = static_cast<int>(block.packet % media::Cadence(format).packets_per_frame());
   return ring != nullptr && ring->put(*picture, position, block.content);
 }
@@ -66,7 +68,7 @@ PictureRing* DisplayRings::ring_for(const PictureRing::Picture& picture, std::ui
   };
   for (const Choice choice : {Choice::same, Choice::own_old, Choice::unused, Choice::any_old}) {
     for (const auto& ring : rings_.all()) {
-      for (Lease held = ring->lease; suits(held, choice);) {
+      for (Lease held = ring->lease; suits(held, choice) && ring->pictures.holds(picture);) {
         if (ring->lease.compare_exchange_strong(held, wanted)) return &ring->pictures;
       }
     }

@@ -22,16 +22,18 @@ class DisplayRings {
                                                                                  media::SampleTime after) const;
 
  private:
-  static constexpr std::size_t kMostRings = 96;
+  static constexpr std::size_t kMostRings = 1024;
 
   /// One word, so that two lanes agree on a ring without waiting for each other.
   struct alignas(8) Lease {
-    std::uint32_t layout = 0;  ///< a digest of the stream and the depth. Zero if the ring has never been lent
+    std::uint32_t layout = 0;  ///< a digest of the format and the depth. Zero if the ring has never been lent
     std::uint16_t output = 0;
     std::uint16_t ends = 0;  ///< in quarters of a second, which wrap
   };
 
   struct Ring {
+    explicit Ring(std::size_t bytes) : pictures(bytes) {}
+
     PictureRing pictures;
     std::atomic<Lease> lease{};
   };
@@ -39,6 +41,7 @@ class DisplayRings {
   PictureRing* ring_for(const PictureRing::Picture& picture, std::uint32_t layout);
 
   GrowingList<Ring, kMostRings> rings_;
+  std::size_t large_rings_ = 0;
 };
 
 }  // namespace corvane::native

@@ -58,17 +58,26 @@ std::size_t PictureRing::Picture::bytes() const {
   return std::size_t{format.width} / media::kGroupPixels * media::kGroupBytes * format.height;
 }
 
-PictureRing::PictureRing()
-    : packets_(static_cast<PacketSlot*>(mmap(nullptr, kPacketSlots * sizeof(PacketSlot), PROT_NONE,
-                                             MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0))) {
+PictureRing::PictureRing(std::size_t bytes)
+    : bytes_(bytes),
+      pictures_(static_cast<PictureSlots*>(
+          mmap(nullptr, bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0))) {
   static_assert(sizeof(PacketSlot::words) >= std::size_t{media::Raster::kMostGroupsInPacket} * media::kGroupBytes);
-  if (packets_ == MAP_FAILED) throw std::bad_alloc();
+  if (pictures_ == MAP_FAILED) throw std::bad_alloc();
+  packets_ = reinterpret_cast<PacketSlot*>(pictures_ + 1);
   // In a program that has called mlockall(), Linux would fill it all as soon as it could be written.
-  munlock(packets_, kPacketSlots * sizeof(PacketSlot));
-  if (mprotect(packets_, kPacketSlots * sizeof(PacketSlot), PROT_READ | PROT_WRITE) != 0) throw std::bad_alloc();
+  munlock(pictures_, bytes);
+  if (mprotect(pictures_, bytes, PROT_READ | PROT_WRITE) != 0) throw std::bad_alloc();
 }
 
-PictureRing::~PictureRing() { munmap(packets_, kPacketSlots * sizeof(PacketSlot)); }
+PictureRing::~PictureRing() { munmap(pictures_, bytes_); }
+
+bool PictureRing::fits_in(std::size_t bytes, const Picture& picture) {
+  const std::size_t packets = picture.depth * media::Raster(picture.format).packets();
+  return picture.depth <= kMostPictures && sizeof(PictureSlots) + packets * sizeof(PacketSlot) <= bytes;
+}
+
+bool PictureRing::holds(const Picture& picture) const { return fits_in(bytes_, picture); }
 
 std::optional<PictureRing::Picture> PictureRing::picture_of(const media::VideoFormat& format,
                                                             media::PacketNumber packet, media::SampleTime shown) {
@@ -78,10 +87,9 @@ std::optional<PictureRing::Picture> PictureRing::picture_of(const media::VideoFo
   const auto waiting =
       static_cast<std::size_t>(wait * format.rate_numerator / format.rate_denominator / media::kSampleRate);
   const std::size_t depth = waiting + 1 + std::clamp<std::size_t>(kSpareBytes / picture.bytes(), 4, 256);
-  if (depth > kMostPictures || depth * cadence.packets_per_frame() > kPacketSlots) return std::nullopt;
   picture.place = static_cast<std::size_t>(packet / cadence.packets_per_frame()) % depth;
   picture.depth = depth;
-  return picture;
+  return fits_in(kLargeBytes, picture) ? std::optional(picture) : std::nullopt;
 }
 
 // A packet's segments are next to each other in the picture.
@@ -92,8 +100,8 @@ std::pair<std::size_t, std::size_t> PictureRing::offset_and_size(const media::Vi
 }
 
 bool PictureRing::put(const Picture& picture, int position, Bytes content) {
-  if (const std::uint64_t digest = digest_of(picture, 0); pictures_[picture.place].key != digest) {
-    pictures_[picture.place].put(digest, {reinterpret_cast<const std::uint8_t*>(&picture), sizeof picture});
+  if (const std::uint64_t digest = digest_of(picture, 0); (*pictures_)[picture.place].key != digest) {
+    (*pictures_)[picture.place].put(digest, {reinterpret_cast<const std::uint8_t*>(&picture), sizeof picture});
   }
   PacketSlot& slot = packets_[index_of(picture, position)];
   const std::uint64_t digest = digest_of(picture, position);
@@ -106,7 +114,7 @@ bool PictureRing::get(const Picture& picture, int position, MutableBytes content
 
 std::optional<PictureRing::Picture> PictureRing::first_after(media::SampleTime after, std::size_t output) const {
   std::optional<Picture> first;
-  for (const auto& slot : pictures_) {
+  for (const auto& slot : *pictures_) {
     Picture picture;
     const std::uint64_t digest = slot.key;
     if (digest % 2 == 0 || !slot.get(digest, {reinterpret_cast<std::uint8_t*>(&picture), sizeof picture})) continue;

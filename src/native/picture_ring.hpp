@@ -24,8 +24,12 @@ class PictureRing {
     std::size_t bytes() const;
   };
 
+  /// A large ring holds any picture through the longest delay.
+  static constexpr std::size_t kLargeBytes = std::size_t{4} << 30;
+  static constexpr std::size_t kSmallBytes = std::size_t{128} << 20;
+
   /// It reserves addresses, and takes memory only as far as it is used.
-  PictureRing();
+  explicit PictureRing(std::size_t bytes = kLargeBytes);
   ~PictureRing();
   PictureRing(const PictureRing&) = delete;
   PictureRing& operator=(const PictureRing&) = delete;
@@ -36,6 +40,9 @@ class PictureRing {
 
   /// The part of a whole picture that the packet at `position` carries.
   static std::pair<std::size_t, std::size_t> offset_and_size(const media::VideoFormat& format, int position);
+
+  /// Whether it is large enough for such pictures.
+  bool holds(const Picture& picture) const;
 
   /// False if another thread is writing the same place.
   bool put(const Picture& picture, int position, Bytes content);
@@ -60,10 +67,13 @@ class PictureRing {
   };
   using PacketSlot = Slot<1400>;
 
-  static constexpr std::size_t kPacketSlots = (std::size_t{4} << 30) / sizeof(PacketSlot);
+  using PictureSlots = std::array<Slot<sizeof(Picture)>, kMostPictures>;
 
-  PacketSlot* packets_;
-  std::array<Slot<sizeof(Picture)>, kMostPictures> pictures_{};
+  static bool fits_in(std::size_t bytes, const Picture& picture);
+
+  std::size_t bytes_;
+  PictureSlots* pictures_;  ///< at the start of its memory
+  PacketSlot* packets_;     ///< the rest
 };
 
 }  // namespace corvane::native

@@ -83,8 +83,16 @@ ProgramInput::Written ProgramInput::write_picture(media::SampleTime captured, By
     const auto [offset, size] = PictureRing::offset_and_size(format, position);
     pictures_->put(*picture, position, pixels.subspan(offset, size));
   }
+  if (format.pacing == media::Pacing::even)
+    note_lateness(media::time_of(now) - media::time_of(stamp), cadence.deadline(0, 0ns) - ShowTime{});
   written_until_ = stamp.n + 1;
   return Written::done;
+}
+
+// It follows the latest of the recent pictures. Each fall speeds the stream up, so it falls slowly. But the pictures
+// that a stall has held up go as a backlog, or the stream would keep that delay for many seconds.
+void ProgramInput::note_lateness(Duration lateness, Duration frame) {
+  lateness_ = std::max(0ns, std::clamp(lateness_.load() - frame / 50, lateness, lateness + frame));
 }
 
 ProgramInput::Captured ProgramInput::capture(media::PacketNumber packet, MutableBytes content) {

@@ -38,6 +38,9 @@ class ProgramInput {
 
   media::SampleTime written_until() const { return {written_until_}; }
 
+  /// How long after their samples the program's pictures are there, as a rule. Sent so late, they keep an even pace.
+  Duration usual_lateness() const { return lateness_; }
+
   /// Whether the program has written anything that could still be sent.
   bool is_fed(media::SampleTime now) const;
 
@@ -45,6 +48,7 @@ class ProgramInput {
 
  private:
   Written begin(media::SampleSpan span, std::int64_t most_ahead, media::SampleTime now);
+  void note_lateness(Duration lateness, Duration frame);
   bool capture_sound(media::SampleTime stamp, MutableBytes content);
 
   control::Source source_;
@@ -54,6 +58,7 @@ class ProgramInput {
   std::atomic<std::int64_t> written_at_ = 0;
   std::atomic<std::int64_t> padded_until_ = 0;  ///< the end of the last packet that was given up waiting for
   std::atomic<std::int64_t> captured_until_ = 0;
+  std::atomic<Duration> lateness_{};
   SampleMap written_by_;  ///< the map of the last sound
 };
 

@@ -25,6 +25,7 @@ class PortsSink final : public evidence::Sink {
 
 void ProgramPorts::follow(const control::NodeSettings& settings) {
   latency = settings.own_latency.value.value_or(settings.latency);
+  shortest_latency = settings.own_latencies.with(settings.latency).shortest;
   longest_latency = settings.own_latencies.with(settings.latency).longest;
   if (supplies_inputs()) inputs.follow(settings.inputs);
   outputs.grow_to(settings.outputs, user_ == User::program);
@@ -98,9 +99,12 @@ std::string_view ProgramConverters::source_trouble() const {
   return ports_->inputs.are_all_fed(ports_->count()) ? rest_.source_trouble() : "its program gives it nothing to send";
 }
 
-// Any delay at all makes the engine wait to be woken for a packet that is not there yet.
+// Any delay at all makes the engine wait to be woken for a packet that is not there yet. Pictures that are later still
+// must hurry, to leave the network some of the latency.
 Duration ProgramConverters::capture_delay(const media::Stream& stream) const {
-  return ports_->inputs.find(stream) != nullptr ? 1ns : rest_.capture_delay(stream);
+  const ProgramInput* input = ports_->inputs.find(stream);
+  if (input == nullptr) return rest_.capture_delay(stream);
+  return std::max(1ns, std::min(input->usual_lateness(), ports_->shortest_latency.load() * 7 / 8));
 }
 
 bool ProgramConverters::play(const media::Block& block) {

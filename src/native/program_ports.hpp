@@ -54,7 +54,8 @@ class ProgramPorts {
   WakeEvent wake;                        ///< the first lane's
   std::atomic<bool> is_awaited = false;  ///< a lane has found that the program has yet to write a packet that is due
   std::atomic<Duration> latency{};
-  std::atomic<Duration> longest_latency{};  ///< of any receiver
+  std::atomic<Duration> shortest_latency{};  ///< of any receiver
+  std::atomic<Duration> longest_latency{};   ///< of any receiver
   std::atomic<Duration> bound = Duration::max();
   std::array<std::atomic<bool>, 2> has_carrier{};  ///< by port
   std::atomic<std::uint64_t> gap_packets = 0;

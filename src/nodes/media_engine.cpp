@@ -186,9 +186,10 @@ ShowTime MediaEngine::send_due(Running& running, ShowTime now) {
   const Duration delay = capture_delay - head_start;
   sender.allow_for(head_start);
   // Only a sound card or a program has a delay.
-  if (capture_delay > 0ns && !sender.packetiser().cadence().is_video()) batch_.begin_period();
-  if (capture_delay > 0ns)
+  if (capture_delay > 0ns) {
+    sender.packetiser().cadence().is_video() ? sender.note_delay(capture_delay) : batch_.begin_period();
     sender.note_source(converters_.missing_channels(sender.stream()), converters_.written_until(sender.stream()));
+  }
   const auto next_due = [&] {
     if (running.progress && !sender.info().is_first) {
       const media::PacketNumber next = running.progress->next.get();  // read first, so that no skip before it is missed

@@ -117,6 +117,29 @@ TEST(DisplayRings, KeepEveryWaitingPictureThroughSwapsOfFormatAndChangesOfDelay)
   }
 }
 
+TEST(DisplayRings, OfAWallAreNotUsedUpByRecallsInQuickSuccession) {
+  constexpr media::OutputId kDisplays = 128;
+  const std::array<media::VideoFormat, 5> formats{{{16, 2}, {32, 2}, {48, 2}, {64, 2}, {80, 2}}};
+  DisplayRings displays;
+  displays.grow_for(kDisplays);
+  for (std::int64_t number = 0; number < 30; ++number) {
+    const media::SampleTime now = kNow + number * 960;
+    const media::VideoFormat& format = formats.at(number / 2 % formats.size());
+    const std::vector<std::uint8_t> content(PictureRing::offset_and_size(format, 0).second, 7);
+    for (media::OutputId output = 0; output < kDisplays; ++output) {
+      const media::Route route{.stream = {.format = format, .uid = static_cast<Uid>(number + 1)}, .output = output};
+      ASSERT_TRUE(displays.put({route, media::Cadence(format).first_from(now), now, now + 48'000, content})) << number;
+    }
+  }
+  for (std::int64_t number = 0; number < 30; ++number) {
+    const media::SampleTime shown = kNow + number * 960 + 48'000;
+    const auto [ring, picture] = displays.first_after(kDisplays - 1, shown - 1);
+    ASSERT_EQ(picture.value().shown, shown);
+    std::vector<std::uint8_t> content(picture->bytes());
+    EXPECT_TRUE(ring->get(*picture, 0, content));
+  }
+}
+
 TEST(DisplayRings, AreNotUsedUpByAFaderOnTheDelay) {
   const media::VideoFormat format{64, 36};
   const std::vector<std::uint8_t> content(PictureRing::offset_and_size(format, 0).second);
