@@ -169,8 +169,9 @@ bool Election::is_fit_to_take_over(LocalTime now) const {
   if (!source_ || !estimate_ || only_guesses()) return false;
   // After a long cut it may still hold its old estimate, with which it would lose at once and spend the order.
   if (now - estimate_->uncertainty.linked_at >= graced(kHoldoverWarrant)) return false;
-  // With software stamps no wait would bring it nearer, and there is no lock to lose.
-  return has_adopted(*estimate_) || (source_->neighbour->link().has_coarse_stamps() && !has_a_guess());
+  // With software stamps or a trunk on the way no wait would bring it nearer, and there is no lock to lose.
+  const Uncertainty& path = estimate_->uncertainty;
+  return has_adopted(*estimate_) || (path.is_coarse && !has_a_guess()) || (path.crosses_trunk && clock_set_);
 }
 
 bool Election::should_succeed(LocalTime now) const {

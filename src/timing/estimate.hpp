@@ -17,6 +17,8 @@ struct Uncertainty {
   float rate_variance = 0;    ///< ppb²
   float reach = 0;            ///< the path's whole delay: no asymmetry could cause an error beyond this
   bool steered = false;       ///< the leader may be changing its rate, to follow a reference
+  bool is_coarse = false;     ///< some link has coarse stamps, so no wait would bring a lock
+  bool crosses_trunk = false;  ///< so the doubt is half of a round trip, however long that is
   LocalTime as_of;            ///< the oldest measurement on the path
   LocalTime linked_at;        ///< the same, leaving out those that the leader came into office with
 

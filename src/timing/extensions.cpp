@@ -83,7 +83,7 @@ void claim_fields(auto& field, auto& claim, Layout layout) {
   for (auto* variance : {&error.offset_variance, &error.rate_variance})
     layout == Layout::present ? field(*variance) : wide_field(field, *variance);
   field(error.reach, error.surprise, error.as_of, error.linked_at, error.steered, pull_ppb);
-  if (layout == Layout::present) flag_fields(field, has_doubted_voters);  // in what earlier builds send as padding
+  if (layout == Layout::present) flag_fields(field, error.crosses_trunk, error.is_coarse, has_doubted_voters);
 }
 
 /// What a later build adds to a claim in the first layout.

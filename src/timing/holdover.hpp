@@ -33,9 +33,15 @@ class Holdover {
     return good_ && prefers(*good_, estimate, now) ? good_ : std::nullopt;
   }
 
-  /// What a new leader continues. If it has never had a good estimate, the best that it has had.
+  /// Of the sample clock.
+  void note_playing(const std::optional<Timeline>& time) { playing_ = time; }
+
+  /// What a new leader continues. If it has never had a good estimate, the best that it has had. Behind a trunk none
+  /// is good, and its machine has moved on from the best, so there it continues the time by which they play.
   Estimate to_lead_with(const Estimate& estimate, LocalTime now) const {
-    return better_than(estimate, now).value_or(best_ && prefers(*best_, estimate, now) ? *best_ : estimate);
+    if (const std::optional<Estimate> kept = better_than(estimate, now)) return *kept;
+    if (estimate.uncertainty.crosses_trunk) return as_played(estimate, now);
+    return best_ && prefers(*best_, estimate, now) ? *best_ : estimate;
   }
 
   static bool is_good(const Estimate& estimate) { return estimate.uncertainty.distance(kInterval) <= kAdoptedNs; }
@@ -53,6 +59,15 @@ class Holdover {
   }
 
  private:
+  /// A sample clock that is further off still has another time, and is about to be renumbered.
+  Estimate as_played(Estimate estimate, LocalTime now) const {
+    const Duration ahead = playing_ ? playing_->show_time(now) - estimate.timeline.show_time(now) : 0ns;
+    if (nanoseconds(abs(ahead) - kLongestTrunkSlew) > estimate.uncertainty.distance()) return estimate;
+    estimate.timeline.reading += ahead;
+    estimate.uncertainty.doubt += nanoseconds(abs(ahead));
+    return estimate;
+  }
+
   /// A new link's first exchange gives an offset and no rate. The next mends that, but a stall can put it off for
   /// seconds.
   bool knows_rate_better(const Estimate& offer, LocalTime now) const {
@@ -66,6 +81,7 @@ class Holdover {
   double drift_ppb_;
   std::optional<Estimate> good_;
   std::optional<Estimate> best_;
+  std::optional<Timeline> playing_;
 };
 
 }  // namespace corvane::timing

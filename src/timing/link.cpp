@@ -129,8 +129,11 @@ void Link::forget_everything(const PortSettings& port, ClockIdentity neighbour) 
 }
 
 void Link::set_stamps(const StampQuality& ours, const StampQuality& theirs) {
-  const StampQuality both{std::max(ours.noise, theirs.noise), ours.bias + theirs.bias,
-                          ours.far_from_wire || theirs.far_from_wire, ours.lateness};
+  const StampQuality both{.noise = std::max(ours.noise, theirs.noise),
+                          .bias = ours.bias + theirs.bias,
+                          .far_from_wire = ours.far_from_wire || theirs.far_from_wire,
+                          .lateness = ours.lateness,
+                          .is_trunk = ours.is_trunk};
   their_stamps_ = theirs;
   const StampQuality before = std::exchange(facts_.stamps, both);
   // The model would keep the errors of the old stamps, or a confidence that the new ones cannot bear out.
@@ -348,6 +351,8 @@ Estimate Link::translate(const Estimate& theirs) const {
   ours.heard_at = local(theirs.heard_at);
   ours.confirmed_at = local(theirs.confirmed_at);
   budget().add_to(ours.uncertainty);
+  ours.uncertainty.is_coarse |= has_coarse_stamps();
+  ours.uncertainty.crosses_trunk |= facts_.stamps.is_trunk;
   ours.uncertainty.as_of = std::min(local(theirs.uncertainty.as_of), estimator_.as_of());
   ours.uncertainty.linked_at = std::min(local(theirs.uncertainty.linked_at), estimator_.as_of());
   return ours;

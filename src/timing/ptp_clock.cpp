@@ -21,6 +21,9 @@ constexpr Duration kCounting = 2ms;
 constexpr Duration kFirstWait = 11 * kInterval / 2;
 constexpr Duration kLongestFirstWait = 3s;
 
+/// A trunk's bound is as narrow by then as it will ever be.
+constexpr Duration kLongestWaitBehindATrunk = 4s;
+
 /// Two estimates that are this near to one time are never renumbered apart.
 constexpr double kSameTimeNs = 250'000;
 
@@ -233,7 +236,23 @@ void PtpClock::order_set_clock() {
 
 void PtpClock::steer_samples(SampleClock& samples, LocalTime now) {
   if (!best_time_) return clock_sync_.wait(heard_time_at_ && now - *heard_time_at_ > kFirstWait / 2, ports_, now);
-  clock_sync_.steer(samples, timeline(), {*best_time_, best_times_error(now)}, ports_, now);
+  const SampleClock::Target target{*best_time_, best_times_error(now), leeway_of(samples, now)};
+  clock_sync_.steer(samples, timeline(), target, ports_, now);
+  holdover_.note_playing(samples.show_time());
+  last_target_ = target;
+  last_targets_founding_ = election_.founding();
+}
+
+/// Each path through trunks hides another asymmetry. So a new leader, or a queue that drains, moves the estimate of the
+/// same time by milliseconds. To renumber would skip or repeat that much sound, and gain no alignment that is assured.
+Duration PtpClock::leeway_of(const SampleClock& samples, LocalTime now) const {
+  const std::optional<Estimate>& estimate = election_.estimate();
+  if (!timeline() || !estimate || !last_target_ || !samples.count()) return 0ns;
+  const bool still_slews = last_target_->leeway > 0ns && samples.is_off_course(now);
+  if (last_targets_founding_ != election_.founding() || !(estimate->uncertainty.crosses_trunk || still_slews))
+    return 0ns;
+  const Duration left = abs(last_target_->time.show_time(now) - samples.show_time()->show_time(now));
+  return std::min(left + last_target_->error + from_nanoseconds(estimate->uncertainty.inherited), kLongestTrunkSlew);
 }
 
 Duration PtpClock::best_times_error(LocalTime now) const {
@@ -495,6 +514,7 @@ bool PtpClock::steer(LocalTime now) {
 bool PtpClock::time_to_set(const Estimate& estimate, LocalTime now) const {
   const double error = estimate.uncertainty.distance(kInterval) + estimate.uncertainty.surprise;
   if (error <= kAdoptedNs && election_.claim().reign.backed) return true;
+  if (estimate.uncertainty.crosses_trunk && time_waited(now) >= kLongestWaitBehindATrunk) return true;
   return time_waited(now) >= std::max(kFirstWait, from_nanoseconds(std::min(error, kUnknownNs) / kFastestSlew));
 }
 

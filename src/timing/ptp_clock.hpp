@@ -143,6 +143,7 @@ class PtpClock {
   void talk(bool pulse, LocalTime now);
   bool steer(LocalTime now);
   Duration best_times_error(LocalTime now) const;
+  Duration leeway_of(const SampleClock& samples, LocalTime now) const;
   bool time_to_set(const Estimate& estimate, LocalTime now) const;
   Duration time_waited(LocalTime now) const;
   bool votes_outside_ptp() const {
@@ -169,6 +170,8 @@ class PtpClock {
   std::optional<Timeline> inherited_;
   std::optional<Timeline> best_time_;  ///< which the clock is steered towards. It jumps when the leader's time does
   std::optional<LocalTime> heard_time_at_;  ///< when the election first had an estimate
+  std::optional<SampleClock::Target> last_target_;
+  TermId last_targets_founding_ = 0;
   Hysteresis hysteresis_;
   BoundFloor bound_floor_;
   SampleClockSync clock_sync_{settings_};

@@ -22,7 +22,7 @@ constexpr double kSlowestSlew = 5e-6;
 constexpr Duration kSameClock = 20ns;
 
 bool is_far_off(const SampleClock::Target& target, const Timeline& present, LocalTime now) {
-  return abs(target.time.show_time(now) - present.show_time(now)) > kLongestSlew + target.error;
+  return abs(target.time.show_time(now) - present.show_time(now)) > kLongestSlew + target.error + target.leeway;
 }
 
 }  // namespace

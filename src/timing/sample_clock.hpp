@@ -18,6 +18,7 @@ class SampleClock {
   struct Target {
     Timeline time;
     Duration error{};
+    Duration leeway{};  ///< by which the sample clock may be further from it, and still have the same time
   };
 
   /// `clock` is empty while the time is provisional.

@@ -39,6 +39,7 @@ struct StampQuality {
   bool far_from_wire = false;    ///< they are made in software, so any part of a round trip may be all one way
   Duration lateness{};           ///< that this host's kernel usually adds to a message. Neighbours are not told
   bool card_has_failed = false;  ///< so the kernel stands in for it. Neighbours are not told
+  bool is_trunk = false;         ///< the port leads to another machine's switch, which knows that too
 
   bool operator==(const StampQuality&) const = default;
 };

@@ -12,7 +12,7 @@
 namespace corvane::trunk {
 
 /// A trunk's stamps leave out queues, but any part of the quickest round trip may still be all one way.
-inline constexpr timing::StampQuality kStampQuality{.noise = 20us, .far_from_wire = true};
+inline constexpr timing::StampQuality kStampQuality{.noise = 20us, .far_from_wire = true, .is_trunk = true};
 
 struct Settings {
   Number number = 0;

@@ -33,6 +33,7 @@ Conditions even() {
 struct Machine {
   Oscillator oscillator;
   bool is_on = true;
+  bool is_paused = false;
 };
 
 struct Clock final : timing::Transmitter {
@@ -99,6 +100,8 @@ class Plant {
         cable.set(conditions);
         attach(cable.listener, switch_of(colour), static_cast<PortId>(1 + n));
         attach(cable.caller, switch_of(n), 1);
+        ways_.push_back({colour, n, cable.listener});
+        ways_.push_back({n, colour, cable.caller});
       }
     }
   }
@@ -109,11 +112,12 @@ class Plant {
       for (Cable& cable : cables_) cable.arrive_until(now_);
       for (auto* clocks : {&switches_, &nodes_}) {
         for (Clock& clock : *clocks) {
-          if (clock.machine.is_on) clock.take_turn();
+          if (clock.machine.is_on && !clock.machine.is_paused) clock.take_turn();
         }
       }
       for (Attached& each : ends_) {
         if (!each.clock.machine.is_on) each.end.trunk.reset();
+        if (each.clock.machine.is_paused) continue;
         each.end.flush();
         const bool carrier = each.end.trunk && each.end.trunk->has_carrier();
         if (carrier != std::exchange(each.carrier, carrier))
@@ -132,6 +136,7 @@ class Plant {
         EXPECT_NE(status.state, timing::LockState::locked);
         const auto clocks_apart = apart(nodes_[n].clock.timeline(), n, nodes_[leader].clock.timeline(), leader);
         EXPECT_LE(clocks_apart.value_or(0ns), status.bound) << n << " at " << now_.ns / 1'000'000;
+        furthest_clock = std::max(furthest_clock, clocks_apart.value_or(0ns));
         widest_bound = std::max(widest_bound, status.bound);
         for (std::size_t other = 0; other < nodes_.size(); ++other) {
           const auto outputs = apart(nodes_[n].samples.show_time(), n, nodes_[other].samples.show_time(), other);
@@ -157,9 +162,55 @@ class Plant {
     }
   }
 
+  void set(std::size_t from, std::size_t to, const Conditions& conditions) {
+    for (const Way& way : ways_) {
+      if (way.from == from && way.to == to) way.sender.outward = conditions;
+    }
+  }
+
+  /// As a host pauses a virtual machine: what is sent to it waits, and is stamped when it runs again.
+  void pause(std::size_t machine, Duration span) {
+    std::vector<std::pair<Cable::End*, Conditions>> before;
+    for (const Way& way : ways_) {
+      if (way.to != machine) continue;
+      Conditions& path = way.sender.outward;
+      before.emplace_back(&way.sender, path);
+      path.delay = [usual = path.delay, end = now_ + span](Random& random, TestTime now) {
+        return std::max(usual(random, now), end - now + (now - TestTime{}) / 100'000);
+      };
+    }
+    machines_[machine].is_paused = true;
+    pass(span);
+    machines_[machine].is_paused = false;
+    for (const auto& [sender, usual] : before) sender->outward = usual;
+  }
+
+  void order_takeover(std::size_t node) {
+    nodes_[node].clock.order_takeover(nodes_[node].now());
+    nodes_[node].due = {};
+  }
+
+  /// Each change of one skips or repeats sound.
+  std::vector<std::int64_t> renumberings() const {
+    std::vector<std::int64_t> all;
+    for (const Clock& node : nodes_) all.push_back(node.samples.renumbering().count());
+    return all;
+  }
+
+  const timing::ClockStatus& status(std::size_t node) const { return nodes_[node].clock.status(); }
+  bool leads(std::size_t node) const { return status(node).grandmaster == nodes_[node].clock.settings().identity; }
+  TestTime now() const { return now_; }
+
   Duration widest_bound{};
+  Duration furthest_clock{};
 
  private:
+  struct Way {
+    std::size_t from;
+    std::size_t to;
+    Cable::End& sender;
+  };
+
   struct Attached {
     Cable::End& end;
     Clock& clock;
@@ -217,6 +268,7 @@ class Plant {
   std::deque<Clock> switches_;
   std::deque<Cable> cables_;
   std::vector<Attached> ends_;
+  std::vector<Way> ways_;
 };
 
 TEST(ClocksOnTrunks, KeepOutputsWithin100UsFrom10SOnAndThroughATakeoverWithin2S) {
@@ -250,7 +302,9 @@ TEST(ClocksOnTrunks, KeepTrueBoundsWhenAllOfThePathsDelayIsOneWayAndThenTheOther
     Plant plant(3, rented(), seed);
     for (const bool upwards : {true, false, true}) {
       plant.set(rented(upwards ? 2ms : 0ms), rented(upwards ? 0ms : 2ms));
-      EXPECT_GT(plant.watch(15s, 0), 500us);
+      plant.furthest_clock = {};
+      plant.watch(15s, 0);
+      EXPECT_GT(plant.furthest_clock, 500us);
     }
     EXPECT_TRUE(plant.all_follow(0));
   }
@@ -265,6 +319,85 @@ TEST(ClocksOnTrunks, FollowOverARoundTripOf80MsThatThenGrows) {
     plant.set(rented(60ms), rented(60ms));
     EXPECT_LT(plant.watch(90s, 0), 1ms);
     EXPECT_TRUE(plant.all_follow(0));
+  }
+}
+
+/// A queue that grows by `growth` over 12 s.
+Conditions creeping(Duration least, Duration growth, TestTime from) {
+  return {[=](Random& random, TestTime now) {
+    const double share = std::min(seconds(now - from) / 12, 1.0);
+    return least + from_seconds(share * seconds(growth)) + Duration{random.below(200'000)};
+  }};
+}
+
+TEST(ClocksOnTrunks, TakeOverWhenOrderedOrNeededAndSkipNoSoundWhicheverPathHasCrept) {
+  constexpr std::pair<std::size_t, std::size_t> kWays[] = {{0, 1}, {1, 0}, {0, 2}, {2, 0}, {1, 2}, {2, 1}};
+  for (const int seed : test::seeds(12)) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    const Duration least = std::array<Duration, 3>{150us, 1ms, 20ms}[random.below(3)];
+    const Duration growth = std::array<Duration, 3>{1800us, 4ms, 9ms}[random.below(3)];
+    const auto [from, to] = kWays[seed % 6];
+    const bool is_ordered = seed / 6 % 2 == 0;
+    Plant plant(3, creeping(least, 0ns, {}), seed);
+    plant.pass(10s);
+    ASSERT_TRUE(plant.all_follow(0));
+    const std::vector<std::int64_t> before = plant.renumberings();
+    plant.set(from, to, creeping(least, growth, plant.now()));
+    plant.pass(12s + 1s * random.below(15));
+    is_ordered ? plant.order_takeover(1) : plant.switch_off(0);
+    plant.pass(2s);
+    EXPECT_TRUE(plant.all_follow(1));
+    plant.watch(5s, 1);
+    plant.set(from, to, creeping(least, 0ns, {}));
+    plant.watch(5s, 1);
+    if (is_ordered) {
+      plant.order_takeover(0);
+      plant.pass(2s);
+      EXPECT_TRUE(plant.all_follow(0));
+      plant.watch(5s, 0);
+    }
+    EXPECT_EQ(plant.renumberings(), before);
+  }
+}
+
+TEST(ClocksOnTrunks, AreSetWithin10SOverARoundTripOf80Ms) {
+  Plant plant(3, rented(40ms), 1);
+  plant.pass(10s);
+  for (const std::size_t node : {1, 2}) EXPECT_LT(plant.status(node).bound, 50ms);
+}
+
+TEST(ClocksOnTrunks, HaveOneLeaderAndNarrowBoundsWithin2SOfAMachinesPausesOrPartition) {
+  for (const int seed : test::seeds(12)) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    Plant plant(4, rented(), seed);
+    plant.pass(10s);
+    const std::vector<std::int64_t> before = plant.renumberings();
+    const std::size_t machine = seed % 3;
+    const auto set_its_paths = [&](const Conditions& conditions) {
+      for (std::size_t other = 0; other < 4; ++other) {
+        plant.set(machine, other, conditions);
+        plant.set(other, machine, conditions);
+      }
+    };
+    for (std::uint64_t times = 1 + random.below(4); times > 0; --times) {
+      plant.pass(1ms * random.below(1000));
+      const Duration span = 1ms * (300 + random.below(times == 1 ? 6000 : 1200));
+      if (seed % 2 == 0) plant.pause(machine, span);
+      if (seed % 2 == 0) continue;
+      set_its_paths({.loss = 1});
+      plant.pass(span);
+      set_its_paths(rented());
+    }
+    plant.pass(2s);
+    ASSERT_NE(plant.leads(0), plant.leads(1));
+    const std::size_t leader = plant.leads(0) ? 0 : 1;
+    EXPECT_TRUE(plant.all_follow(leader));
+    plant.pass(3s);
+    EXPECT_LT(plant.watch(5s, leader), 500us);
+    EXPECT_LT(plant.widest_bound, 5ms);
+    EXPECT_EQ(plant.renumberings(), before);
   }
 }
 
