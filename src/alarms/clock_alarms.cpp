@@ -110,10 +110,18 @@ bool measures_coarsely(const Scene& scene, NodeId node) {
          has_software_stamps(scene, scene.grandmaster) || is_behind_unaware_switches(scene, node);
 }
 
+/// Its clock is then not set only because it waits for a better estimate.
+bool follows_confirmed_time(const Scene& scene, NodeId node) {
+  const control::StatusReport* leader = scene.grandmaster ? scene.hearsay.from(*scene.grandmaster) : nullptr;
+  return is_behind_a_trunk(scene, node) && leader && leader->clock.state == LockState::locked &&
+         leader->clock.grandmaster == scene.hearsay.from(node)->clock.grandmaster;
+}
+
 /// On a busy host a coarse estimate wanders, and the clock after it. That is a wrong time only if the way to go is most
 /// of the bound.
 Reason reason_to_tell(const Scene& scene, NodeId node) {
   const timing::ClockStatus& clock = scene.hearsay.from(node)->clock;
+  if (clock.reason == Reason::provisional_time && follows_confirmed_time(scene, node)) return Reason::bound_too_wide;
   const bool may_be_noise =
       2 * seconds(clock.slew_left) * timing::kFastestSlew <= seconds(clock.bound) && clock.bound < 1s;
   return clock.reason == Reason::slewing && may_be_noise && measures_coarsely(scene, node) ? Reason::bound_too_wide
@@ -123,9 +131,9 @@ Reason reason_to_tell(const Scene& scene, NodeId node) {
 /// True for a clock that follows the leader as closely as its stamps and its switches allow, which is short of a lock.
 bool is_at_its_best(const Scene& scene, NodeId node) {
   const timing::ClockStatus& clock = scene.hearsay.from(node)->clock;
+  // Behind a trunk each change of the path's queues sets it slewing, and the bound includes what is left to slew.
   const bool follows = clock.reason == Reason::bound_too_wide ||
-                       (clock.reason == Reason::slewing && clock.slew_left == 0s) ||
-                       (is_behind_a_trunk(scene, node) && reason_to_tell(scene, node) == Reason::bound_too_wide);
+                       (clock.reason == Reason::slewing && (clock.slew_left == 0s || is_behind_a_trunk(scene, node)));
   const Duration widest =
       is_behind_a_trunk(scene, node) ? show::latency_of(scene.show, node) / kLatencyOverWidestTrunkBound : 0ns;
   return clock.state != LockState::locked && follows && clock.bound <= std::max(widest, kWidestBuiltInBound) &&

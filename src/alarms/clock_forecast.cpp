@@ -54,6 +54,62 @@ const char* why_not_locked(const show::TimeReach& reach) {
   return reach.has_grandmaster ? "too few voters in reach" : "no grandmaster in reach";
 }
 
+/// Votes cross these links, but time that does gives no lock.
+std::vector<LinkId> untrusted_links(const Premise& premise) {
+  const auto spoils_time = [&](show::LinkEnd end) {
+    const show::Node& node = premise.show.nodes[end.node];
+    if (node.role == show::Role::network_switch && node.ptp == timing::SwitchKind::unaware) return true;
+    const control::PortReport* port = premise.hearsay.on(end.node, end.port);
+    return port && (port->untrusted_growth > 0ns || port->card_has_failed || port->fault != timing::PortFault{});
+  };
+  std::vector<LinkId> untrusted;
+  for (LinkId id = 0; id < premise.show.links.size(); ++id) {
+    const show::Link& link = premise.show.links[id];
+    if (!link.removed && (spoils_time(link.upper) || spoils_time(link.lower))) untrusted.push_back(id);
+  }
+  return untrusted;
+}
+
+/// Which clocks would still get their leader's time by a path that can give a lock.
+class TrustedPaths {
+ public:
+  TrustedPaths(const Premise& premise, const show::Failure& failure)
+      : premise_(premise),
+        failure_(failure),
+        reach_(reach_under(premise, failure)),
+        trusted_(reach_under(premise, with(failure, untrusted_links(premise)))) {
+    for (NodeId node = 0; node < premise.show.nodes.size(); ++node) {
+      if (premise.show.nodes[node].is_grandmaster() && !premise.show.nodes[node].removed) grandmasters_.push_back(node);
+    }
+  }
+
+  bool lead_to(NodeId node) const {
+    const std::optional<NodeId> leader = premise_.monitor.assessment().grandmaster;
+    if (!leader) return trusted_[node].has_grandmaster;
+    if (premise_.hearsay.is_on_trunks()) return shares_a_switch(node, *leader);
+    const auto is_trusted = [&](NodeId other) { return trusted_[other].part == trusted_[node].part; };
+    const auto is_in_reach = [&](NodeId other) { return reach_[other].part == reach_[node].part; };
+    if (is_in_reach(*leader)) return is_trusted(*leader);
+    // Any of the others may be elected.
+    return std::ranges::all_of(grandmasters_, [&](NodeId other) { return !is_in_reach(other) || is_trusted(other); });
+  }
+
+ private:
+  /// On trunks only the leader's own machine locks, and every other grandmaster is on another.
+  bool shares_a_switch(NodeId node, NodeId leader) const {
+    const auto is_cut = [&](NodeId host, Leg leg) {
+      return std::ranges::count(failure_.links, premise_.show.nodes[host].ports[port_of(leg)]) > 0;
+    };
+    return std::ranges::any_of(kLegs, [&](Leg leg) { return !is_cut(node, leg) && !is_cut(leader, leg); });
+  }
+
+  const Premise& premise_;
+  show::Failure failure_;
+  std::vector<show::TimeReach> reach_;
+  std::vector<show::TimeReach> trusted_;
+  std::vector<NodeId> grandmasters_;
+};
+
 }  // namespace
 
 std::vector<ClockForecast> forecast_clocks(const Premise& premise) {
@@ -72,6 +128,9 @@ std::vector<ClockForecast> forecast_clocks(const Premise& premise) {
   const auto now = reach_under(premise, present);
   const auto then = reach_under(premise, with(present, cut));
   const auto then_at_worst = reach_under(premise, with(with(with(present, unseen), cut), impaired));
+  const TrustedPaths trusted_now(premise, present);
+  const TrustedPaths trusted_then(premise, with(with(present, cut), impaired));
+  const bool is_on_trunks = premise.hearsay.is_on_trunks();
 
   const auto all_voters = static_cast<std::size_t>(std::ranges::count_if(show.nodes, &show::Node::votes));
   const std::vector<NodeId>& cannot_lock = premise.monitor.assessment().cannot_lock;
@@ -89,11 +148,19 @@ std::vector<ClockForecast> forecast_clocks(const Premise& premise) {
     const auto state = [&](const std::vector<show::TimeReach>& reach) {
       return state_with(reach[node], electorate, is_declared);
     };
+    const bool loses_its_path =
+        report->clock.state != LockState::unlocked && trusted_now.lead_to(node) && !trusted_then.lead_to(node);
     if (state(then_at_worst) < state(then)) {
       clocks.push_back({ClockOutcome::uncertain, node, "its time would depend on a link that is impaired or unseen"});
     } else if (state(then) < state(now)) {
-      clocks.push_back({state(then) == LockState::unlocked ? ClockOutcome::unlocked : ClockOutcome::holdover, node,
-                        why_not_locked(then[node])});
+      // An acting leader may be on any machine.
+      const ClockOutcome held = is_on_trunks ? ClockOutcome::uncertain : ClockOutcome::holdover;
+      clocks.push_back(
+          {state(then) == LockState::unlocked ? ClockOutcome::unlocked : held, node, why_not_locked(then[node])});
+    } else if (loses_its_path) {
+      clocks.push_back({ClockOutcome::uncertain, node,
+                        is_on_trunks ? "its time would cross a trunk, behind which no clock locks"
+                                     : "its time would come by a path that is not trusted, or has no PTP"});
     }
   }
   return clocks;

@@ -21,6 +21,7 @@ struct Way {
   bool is_foreign = false;
   Delivery now = Delivery::none;
   Delivery then = Delivery::none;
+  bool may_lose_feed = false;
 };
 
 struct Finding {
@@ -58,15 +59,28 @@ wire::Traffic traffic_of(const media::Stream& stream) {
   return std::holds_alternative<media::VideoFormat>(stream.format) ? wire::Traffic::video : wire::Traffic::audio;
 }
 
+Delivery feed_left_on(Leg leg, const Premise& premise, NodeId device, const media::FeedStatus& status) {
+  const show::Hop last[] = {{premise.show.nodes[device].ports[port_of(leg)], show::Direction::down}};
+  return premise.damage.delivery(last, wire::Traffic::audio, status.buffer / 2);
+}
+
 /// What would be left of a feed from another clock at the device that takes it in. Only its last cables are known.
 Delivery feed_left(const Premise& premise, NodeId device, const media::FeedStatus& status) {
   Delivery left = Delivery::none;
   for (const Leg leg : kLegs) {
-    if (!status.is_whole[leg] && status.is_whole[other(leg)]) continue;
-    const show::Hop last[] = {{premise.show.nodes[device].ports[port_of(leg)], show::Direction::down}};
-    left = std::max(left, premise.damage.delivery(last, wire::Traffic::audio, status.buffer / 2));
+    const bool is_unheard = status.senders[leg] == wire::Ipv4{} && status.senders[other(leg)] != wire::Ipv4{};
+    if (!status.is_whole[leg] && (status.is_whole[other(leg)] || is_unheard)) continue;
+    left = std::max(left, feed_left_on(leg, premise, device, status));
   }
   return left;
+}
+
+/// Where a feed is whole on neither network, its device does not say whether one of them brings nothing at all.
+bool may_lose_feed(const Premise& premise, NodeId device, const media::FeedStatus& status) {
+  const auto is_lost = [&](Leg leg) {
+    return status.senders[leg] != wire::Ipv4{} && feed_left_on(leg, premise, device, status) == Delivery::none;
+  };
+  return !status.is_whole.red && !status.is_whole.blue && std::ranges::any_of(kLegs, is_lost);
 }
 
 void add_ways(const Premise& premise, const Trace& trace, wire::Traffic traffic, std::vector<Way>& ways) {
@@ -76,8 +90,8 @@ void add_ways(const Premise& premise, const Trace& trace, wire::Traffic traffic,
   for (const Leg leg : kLegs) {
     const Delivery now = present_delivery(premise, trace, leg);
     const Delivery left = premise.damage.delivery(trace.path[leg], traffic, margin_on(premise, trace, leg));
-    ways.push_back(
-        {trace.sender, leg, is_selected, trace.is_foreign || feed != nullptr, now, std::min({now, left, of_source})});
+    ways.push_back({trace.sender, leg, is_selected, trace.is_foreign || feed != nullptr, now,
+                    std::min({now, left, of_source}), feed && may_lose_feed(premise, trace.sender, *feed)});
   }
 }
 
@@ -197,6 +211,8 @@ class RouteForecaster {
         return {{RouteOutcome::silent, "the receiver unlocks, and is set to mute"}};
       if (mutes && clocks_[trace.receiver] == ClockOutcome::uncertain)
         return {{RouteOutcome::uncertain, "the receiver may unlock, and is set to mute"}};
+      if (best(ways, &Way::then, std::not_fn(&Way::may_lose_feed)) == Delivery::none)
+        return {{RouteOutcome::uncertain, "its feed loses packets already, and may not come on the other network"}};
       if (harms_foreign_ && best(ways, &Way::then, std::not_fn(&Way::is_foreign)) == Delivery::none)
         return {{RouteOutcome::uncertain, "the show does not say where its sender is plugged in"}};
     }

@@ -25,9 +25,28 @@ bool is_order(const show::NodeFault& fault) {
   return std::holds_alternative<show::Press>(fault) || std::holds_alternative<show::AcceptCable>(fault);
 }
 
+/// On trunks the show's switches are not there. All those of a network together stand for the machines' own.
+std::vector<NodeId> really_there(std::vector<NodeId> nodes, const show::Show& show) {
+  const auto is_switch = [&](NodeId node) { return show.nodes[node].role == show::Role::network_switch; };
+  PerLeg<bool> is_partly_left{};
+  for (NodeId node = 0; node < show.nodes.size(); ++node) {
+    if (is_switch(node) && std::ranges::count(nodes, node) == 0) is_partly_left[show.nodes[node].network] = true;
+  }
+  std::erase_if(nodes, [&](NodeId node) { return is_switch(node) && is_partly_left[show.nodes[node].network]; });
+  return nodes;
+}
+
+bool joins_switches(const show::Show& show, LinkId link) {
+  return show.nodes[show.links[link].lower.node].role == show::Role::network_switch;
+}
+
+auto not_there() {
+  return fail("the machines are joined by trunks, so the show's switches play no part; ask about nodes or their links");
+}
+
 /// Fills in `damage`, and the forecast's nodes and links.
 Result<> resolve(std::span<const std::string> words, const show::Show& show, std::optional<NodeId> grandmaster,
-                 Damage& damage, Forecast& forecast) {
+                 bool is_on_trunks, Damage& damage, Forecast& forecast) {
   const show::Show present = without_removed(show);
   const auto faults = show::parse_faults(words, present);
   if (!faults) return tl::unexpected(faults.error());
@@ -38,14 +57,18 @@ Result<> resolve(std::span<const std::string> words, const show::Show& show, std
   for (const auto& [fault, target] : *faults) {
     if (target.pick && !target.pick->first) return fail("a draw cannot be foreseen; write pick=1, or name the target");
     if (const auto* on_link = std::get_if<show::LinkFault>(&fault)) {
-      for (const LinkId link : show::resolve_links(present, target, now))
-        damage.add(forecast.links.emplace_back(links[link]), *on_link);
+      std::vector<LinkId> hit = show::resolve_links(present, target, now);
+      const auto is_absent = [&](LinkId link) { return is_on_trunks && joins_switches(present, link); };
+      if (std::erase_if(hit, is_absent) > 0 && hit.empty()) return not_there();
+      for (const LinkId link : hit) damage.add(forecast.links.emplace_back(links[link]), *on_link);
       continue;
     }
     const auto& on_node = std::get<show::NodeFault>(fault);
     if (is_order(on_node)) return fail("an order to a clock cannot be foreseen; ask about a fault on a link or a node");
-    for (const NodeId node : show::resolve_nodes(present, target, now))
-      damage.add(forecast.nodes.emplace_back(nodes[node]), on_node);
+    const std::vector<NodeId> named = show::resolve_nodes(present, target, now);
+    const std::vector<NodeId> hit = is_on_trunks ? really_there(named, present) : named;
+    if (hit.empty() && !named.empty()) return not_there();
+    for (const NodeId node : hit) damage.add(forecast.nodes.emplace_back(nodes[node]), on_node);
   }
   return {};
 }
@@ -71,6 +94,8 @@ std::vector<std::string> notes_on(const Premise& premise) {
   }
   if (now.grandmaster && premise.damage.stops(*now.grandmaster))
     notes.emplace_back("The leading grandmaster would stop.");
+  if (premise.hearsay.is_on_trunks())
+    notes.emplace_back("A whole machine would also take its other nodes, and a hub one network of other machines.");
   if (now.foreign_grandmaster)
     notes.emplace_back("Another maker's clock leads. It is taken to stay with the largest part of the plant.");
   return notes;
@@ -90,8 +115,8 @@ Result<Forecast> what_if(std::span<const std::string> words, const show::Show& s
                          const Survey& survey) {
   Forecast forecast;
   Damage damage(show);
-  if (const Result<> read = resolve(words, show, monitor.assessment().grandmaster, damage, forecast); !read)
-    return tl::unexpected(read.error());
+  const Result<> read = resolve(words, show, monitor.assessment().grandmaster, survey.is_on_trunks, damage, forecast);
+  if (!read) return tl::unexpected(read.error());
   const Hearsay hearsay(survey, show.nodes.size());
   const Premise premise{show, monitor, survey, hearsay, damage};
   forecast.clocks = forecast_clocks(premise);

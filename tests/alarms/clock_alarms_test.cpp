@@ -62,8 +62,27 @@ TEST(AClockBehindATrunk, IsWellUntilItsBoundTakesAQuarterOfTheLatency) {
   };
   EXPECT_THAT(notes_if_well(3, 2ms), testing::ElementsAre(testing::ContainsRegex("crosses trunks.* 2.0 ms")));
   EXPECT_EQ(notes_if_well(3, 2ms, 1s).size(), 1) << "the jitter moves its estimate by that much";
+  EXPECT_EQ(notes_if_well(3, 4ms, 6s).size(), 1) << "a queue that has drained leaves it that far to slew";
   EXPECT_TRUE(notes_if_well(3, 26ms).empty());
+  EXPECT_TRUE(notes_if_well(3, 26ms, 50s).empty());
   EXPECT_TRUE(notes_if_well(2, 40us).empty()) << "on the leader's own machine it ought to lock";
+}
+
+TEST(AClockBehindATrunk, ThatIsNotSetYetIsBlamedOnVotersOnlyIfItsLeaderLacksThem) {
+  const show::Show show = show::load_show(CORVANE_SOURCE_DIR "/shows/club.toml").value();
+  const NodeId leader = show::find_node(show, "gm-main").value();
+  for (const bool has_quorum : {true, false}) {
+    Survey survey{.is_on_trunks = true};
+    survey.notices = {{leader, {0s, 0s}}, {show::find_node(show, "foh-desk").value(), {0s, 0s}}};
+    survey.notices.back().report.clock = {.reason = timing::Reason::provisional_time, .steps_removed = 3};
+    survey.notices.front().report.clock.reason = timing::Reason::provisional_time;
+    if (has_quorum) survey.notices.front().report.clock = {timing::LockState::locked, timing::Reason::in_step};
+    std::vector<Alarm> alarms;
+    find_clock_trouble({show, leader, Hearsay(survey, show.nodes.size()), {}, leader}, alarms);
+    const auto adrift = std::ranges::find(alarms, Cause::clock_adrift, &Alarm::cause);
+    ASSERT_NE(adrift, alarms.end());
+    EXPECT_EQ(adrift->advice.find("missing voters") == std::string::npos, has_quorum);
+  }
 }
 
 std::vector<Alarm> leg_alarms(const control::PortReport& red, const control::PortReport& blue,

@@ -366,5 +366,33 @@ TEST(WhatIf, TheLastGrandmasterTakesEveryLockAndAReceiverThatMutes) {
   EXPECT_THAT(trial.went_silent(), ElementsAre("tower:1"));
 }
 
+TEST(WhatIf, APathThatGivesNoLockIsNotCountedOn) {
+  const std::string show = R"(
+    latency = "4ms"
+    switch = [{ name = "core" }, { name = "stage-red", network = "red", uplink = "core-red", ptp = "boundary" },
+              { name = "stage-blue", network = "blue", uplink = "core-blue" }]
+    grandmaster = [{ name = "gm", switch = "core" }]
+    controller = [{ name = "controller", switch = "core" }]
+    device = [{ name = ["desk", "wedge"], kind = "amplifier", switch = "core" },
+              { name = "amp", kind = "amplifier", red = "stage-red", blue = "stage-blue", mute_when_unlocked = true }]
+    stream = [{ name = "main", from = "desk", channels = 1 }]
+    route = [{ stream = "main", to = "amp" }])";
+  const auto expect_named = [](const Trial& trial) {
+    EXPECT_THAT(trial.named(ClockOutcome::uncertain), testing::Contains("amp"));
+    EXPECT_THAT(trial.named(RouteOutcome::uncertain), ElementsAre("amp:1"));
+    EXPECT_THAT(minus(trial.unlocked(), trial.named(ClockOutcome::uncertain)), IsEmpty());
+  };
+  for (const std::string node : {"amp", "gm"}) {
+    SCOPED_TRACE(node);
+    const Events cut{fmt::format("cut link={}.blue", node)};
+    expect_named(Trial(show, {fmt::format("delay link={}.red by=60us direction=down", node)}, cut));
+    EXPECT_THAT(Trial(show, {}, cut).named(ClockOutcome::uncertain), IsEmpty());
+  }
+  std::string unaware = show;
+  unaware.replace(unaware.find("boundary"), std::string_view("boundary").size(), "unaware");
+  expect_named(Trial(unaware, {}, {"cut link=amp.blue"}));
+  EXPECT_THAT(Trial(unaware, {}, {"cut link=amp.red"}).named(ClockOutcome::uncertain), IsEmpty());
+}
+
 }  // namespace
 }  // namespace corvane::test
