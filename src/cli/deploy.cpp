@@ -48,7 +48,7 @@ void print_restarts(const deploy::Deployment& deployment) {
   } else if (!deployment.changed_switches.empty()) {
     fmt::print(
         "The switches have changed on {}. After copying, restart corvane-switch@red on each, and once red is whole "
-        "again, corvane-switch@blue.\n",
+        "again, corvane-switch@blue. If only red is whole now, begin with blue.\n",
         fmt::join(deployment.changed_switches, ", "));
   }
 }

@@ -9,6 +9,7 @@
 #include "deploy/overlay.hpp"
 #include "deploy/switches.hpp"
 #include "deploy/tree.hpp"
+#include "deploy/written_trees.hpp"
 #include "os/key_file.hpp"
 #include "show/export.hpp"
 #include "show/file/document.hpp"
@@ -409,7 +410,7 @@ Result<Deployment> write_all(const show::Show& show, const show::Machines& machi
 Result<Deployment> write_deployment(const show::Show& show, const show::Machines& machines, const fs::path& out,
                                     const Choices& choices) {
   try {
-    return write_all(show, machines, out, choices);
+    return write_all(show, with_hubs_kept(machines, out), out, choices);
   } catch (const fs::filesystem_error& error) {
     return fail("{}: {}", error.path1().string(), error.code().message());
   } catch (const Json::exception&) {

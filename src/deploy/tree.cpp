@@ -5,8 +5,6 @@
 namespace corvane::deploy {
 namespace {
 
-constexpr std::size_t kFanOut = 8;
-
 /// The numbers below this are the switches'.
 constexpr std::uint32_t kFirstNode = 256;
 
@@ -17,14 +15,17 @@ wire::Ipv4 address_of(std::uint32_t number, Leg leg) {
 
 }  // namespace
 
-// In each group of 8, 64 or 512 machines, the first forwards red and the second blue. Remote machines are listed last.
+// In each group of 8, 64 or 512 machines, the first two forward one network each. Remote machines are listed last.
 std::optional<show::MachineId> parent_of(const show::Machines& machines, show::MachineId machine, Leg leg) {
-  const show::MachineId root = leg == Leg::red ? 0 : 1;
+  const auto hub_from = [&](std::size_t first) {
+    return first + ((leg == Leg::blue) != machines.list[first].has_hubs_swapped ? 1 : 0);
+  };
+  const auto root = static_cast<show::MachineId>(hub_from(0));
   if (machine == root) return std::nullopt;
   if (machines.list[machine].is_remote) return root;
   const auto near = static_cast<std::size_t>(std::ranges::count(machines.list, false, &show::Machine::is_remote));
   for (std::size_t group = kFanOut;; group *= kFanOut) {
-    const std::size_t hub = machine / group * group + root;
+    const std::size_t hub = hub_from(machine / group * group);
     if (hub != machine && hub < near) return static_cast<show::MachineId>(hub);
   }
 }

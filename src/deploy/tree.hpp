@@ -19,6 +19,8 @@ inline Joining joining_of(const show::Machines& machines) {
   return machines.has_overlays ? Joining::overlays : Joining::trunks;
 }
 
+inline constexpr std::size_t kFanOut = 8;
+
 /// The next machine towards the root of a leg's tree. No machine is a parent on both legs, and no remote one on either.
 std::optional<show::MachineId> parent_of(const show::Machines& machines, show::MachineId machine, Leg leg);
 

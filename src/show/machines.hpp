@@ -27,6 +27,7 @@ struct Machine {
   std::string card{};                          ///< its sound card, if it has one
   bool is_remote = false;                      ///< it calls the first two machines, and need not be in their reach
   std::string outside_host{};                  ///< by which remote machines reach it, if not by `host`
+  bool has_hubs_swapped = false;               ///< of a group's first: `deploy` has kept it as blue's hub, not red's
 
   // Stand-ins, so that machines which are really one do not share a clock and a perfect path.
   Duration clock_offset{};
