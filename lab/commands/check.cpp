@@ -6,12 +6,26 @@
 #include "checker/field/check.hpp"
 #include "checker/publish.hpp"
 #include "deploy/folder.hpp"
+#include "deploy/written_trees.hpp"
 #include "evidence/layout.hpp"
 
 namespace corvane::cli {
 namespace {
 
 namespace fs = std::filesystem;
+
+Result<> read_hubs(const fs::path& deployment, checker::field::FaultRecord& record) {
+  for (show::MachineId hub = 0; hub < record.machines.size(); ++hub) {
+    for (const Leg leg : kLegs) {
+      const Result<std::vector<std::string>> below = deploy::read_machines_below(deployment, record.machines[hub], leg);
+      if (!below) return tl::unexpected(below.error());
+      for (show::MachineId machine = 0; machine < record.machines.size(); ++machine) {
+        if (std::ranges::count(*below, record.machines[machine]) > 0) record.hubs[leg][machine] = hub;
+      }
+    }
+  }
+  return {};
+}
 
 Result<checker::Report> check_real_show(const std::vector<fs::path>& folders, const fs::path& faults,
                                         const fs::path& deployment) {
@@ -23,7 +37,7 @@ Result<checker::Report> check_real_show(const std::vector<fs::path>& folders, co
       for (const std::string& node : nodes) record.homes[node] = static_cast<show::MachineId>(record.machines.size());
       record.machines.push_back(machine);
     }
-    return checker::field::check(folders, record);
+    return read_hubs(deployment, record).and_then([&] { return checker::field::check(folders, record); });
   });
 }
 

@@ -20,13 +20,23 @@ class Allowances {
 
  private:
   struct Node {
-    Spans absent;                   ///< off, starting or paused
-    std::vector<bool> is_beyond{};  ///< by partition
+    Spans absent;  ///< off, starting or paused
+    show::MachineId home = 0;
   };
+
+  struct Partition {
+    Span time;
+    std::vector<show::MachineId> beyond;
+  };
+
+  /// When a fault kept that network from bringing anything from one machine to the other.
+  Spans severed(show::MachineId from, show::MachineId to, Leg leg) const;
 
   std::map<const Account*, Node> nodes_;
   std::map<StreamId, const Account*> senders_;
-  std::vector<Span> partitions_;
+  std::vector<Partition> partitions_;
+  std::map<show::MachineId, Spans> stopped_;  ///< off or paused, and so forwarding nothing
+  PerLeg<std::map<show::MachineId, show::MachineId>> hubs_;
 };
 
 }  // namespace corvane::checker::field

@@ -18,6 +18,7 @@ struct FaultRecord {
   std::filesystem::path file;
   std::vector<std::string> machines{};
   std::map<std::string, show::MachineId> homes{};  ///< by node
+  PerLeg<std::map<show::MachineId, show::MachineId>> hubs{};  ///< which each machine calls, if trunks join them
 };
 
 /// Of the show that ran last, if the folders have several.
