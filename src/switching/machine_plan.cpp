@@ -5,7 +5,6 @@
 #include "ports/memory_port.hpp"
 #include "show/latency.hpp"
 #include "trunk/udp_port.hpp"
-#include "trunk/udp_socket.hpp"
 
 namespace corvane::switching {
 namespace {
@@ -56,17 +55,15 @@ void add_port(SwitchPlan& plan, PortPlan port, fabric::PortKind kind, fabric::Po
 Result<SwitchPlan> plan_machine_switch(show::Show show, const deploy::MachineSwitch& own, const Cabling& cabling) {
   const Duration latency = std::max(show::latencies(show).longest, kShortestRepair);
   const Duration shortest = show::latencies(show).shortest;
+  const wire::Marks marks = show.marks();
   SwitchPlan plan{.name = own.name, .config = bare_config(std::move(show), own), .keys = own.keys};
   const auto udp = std::make_shared<trunk::UdpPorts>(wire::Endpoint{{}, own.port});
   for (const deploy::MachineSwitch::Trunk& each : own.trunks) {
     trunk::Settings settings{control::holder_of(each.lower), each.keys, {}, own.mtu, latency, each.bits_per_second};
-    if (!each.host.empty()) {
-      const Result<wire::Endpoint> upper = trunk::resolve(each.host, each.port);
-      if (!upper) return tl::unexpected(upper.error());
-      settings.listener = *upper;
-    }
+    settings.marks = marks;
+    if (!each.host.empty()) settings.listener = wire::Endpoint{.port = each.port};
     const std::string link_name = each.lower + ".up";
-    const OuterLink link{[=](ports::Poller& poller) { return udp->open(poller, link_name, settings); }};
+    const OuterLink link{[=](ports::Poller& poller) { return udp->open(poller, link_name, settings, each.host); }};
     const fabric::PortSpec spec =
         with_room_for_bursts(spec_of_trunk(each.bits_per_second), each.bits_per_second, shortest);
     add_port(plan, {link_name, spec, link}, fabric::PortKind::trunk, {},

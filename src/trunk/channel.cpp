@@ -2,6 +2,8 @@
 
 #include <sodium.h>
 
+#include <utility>
+
 #include "base/byte_cursor.hpp"
 
 namespace corvane::trunk {
@@ -24,6 +26,9 @@ constexpr std::size_t kEchoBytes = 16;
 constexpr Duration kSilenceBeforeCalling = 500ms;
 constexpr Duration kBetweenHellos = 100ms;
 constexpr Duration kBetweenKeys = 1s;
+
+/// A caller is heard every few milliseconds. So a new one at its address that follows this much silence is its restart.
+constexpr Duration kSilenceOfARestart = 40ms;
 
 /// To find that a hello is false takes some tens of microseconds, of the thread that carries every trunk.
 constexpr Duration kBetweenFalseHellos = 1ms;
@@ -84,7 +89,8 @@ std::optional<Bytes> Channel::receive(Bytes datagram, wire::Endpoint from, Local
 // ---- The handshake
 
 void Channel::tend(LocalTime now) {
-  if (!calls_ || (heard_at_ && now - *heard_at_ < kSilenceBeforeCalling)) return;
+  if (!calls_ || peer_->address == wire::Ipv4{}) return;
+  if (heard_at_ && now - *heard_at_ < kSilenceBeforeCalling && !must_narrow()) return;
   if (!call_) return call(Suite::chacha_poly, {}, now);
   if (now < call_->again_at) return;
   if (keys_.size() > 1 && now - call_->began >= kBetweenKeys) {
@@ -168,7 +174,7 @@ bool Channel::hear_answer(Bytes answer, LocalTime arrived) {
 // ---- Data
 
 std::optional<Bytes> Channel::hear_data(Bytes datagram, wire::Endpoint from, LocalTime arrived) {
-  if (datagram.size() <= kHeaderBytes + kTagBytes || datagram.size() > mtu_) {
+  if (datagram.size() <= kHeaderBytes + kTagBytes || datagram.size() > opened_.size()) {
     ++counts_.forged;
     return std::nullopt;
   }
@@ -183,7 +189,12 @@ std::optional<Bytes> Channel::hear_data(Bytes datagram, wire::Endpoint from, Loc
       ++(session_ && !session_->window.is_unused(counter) ? counts_.replayed : counts_.forged);
       return std::nullopt;
     }
+    if (!gives_way_to(from, arrived)) {
+      ++counts_.rivals;
+      return std::nullopt;
+    }
     session_ = offer_->session;
+    rival_since_.reset();
     offer_.reset();
     ++counts_.sessions;
     peer_ = from;
@@ -194,10 +205,18 @@ std::optional<Bytes> Channel::hear_data(Bytes datagram, wire::Endpoint from, Loc
       ++counts_.moves;
     }
     heard_at_ = arrived;
-    call_.reset();
+    if (!must_narrow()) call_.reset();
   }
   session_->window.use(counter);
   return content;
+}
+
+// A machine that was replaced still has the keys, and may come back. The one in service keeps the channel.
+bool Channel::gives_way_to(wire::Endpoint caller, LocalTime now) {
+  if (!session_ || !heard_at_ || caller == peer_) return true;
+  if (now - std::exchange(rival_heard_at_, now) > 2 * hold_ || !rival_since_) rival_since_ = now;
+  const bool both_are_alive = *heard_at_ - *rival_since_ > kSilenceOfARestart;
+  return now - *heard_at_ >= (caller.address == peer_->address && !both_are_alive ? kSilenceOfARestart : hold_);
 }
 
 void Channel::seal(Bytes content, MutableBytes datagram) {

@@ -48,6 +48,7 @@ class Channel {
     std::uint64_t forged = 0;    ///< malformed, or not made with this channel's key or this session's
     std::uint64_t replayed = 0;  ///< or duplicated on the way
     std::uint64_t moves = 0;     ///< of the caller's address, within a session
+    std::uint64_t rivals = 0;    ///< from a second caller with the key, while the first was heard
   };
 
   /// With a `listener`, this end calls that address, and tries its `keys` in turn. `mtu` includes the IP header.
@@ -64,11 +65,22 @@ class Channel {
   /// Calls, while this end is the caller and hears nothing.
   void tend(LocalTime now);
 
+  /// For a caller. It calls nobody while the listener's address is zero.
+  void set_listeners_address(wire::Ipv4 address) { peer_->address = address; }
+
+  /// For a caller, which then begins a new session with that MTU.
+  void narrow_to(std::size_t mtu) { mtu_ = std::clamp(mtu, kLeastMtu, mtu_); }
+
+  /// For a listener: how long its caller must be silent before another machine may have the channel.
+  void hold_for(Duration silence) { hold_ = silence; }
+
   bool has_session() const { return session_.has_value(); }
 
   /// The most content that fits the MTUs of both ends. Needs a session.
   std::size_t content_bytes() const { return session_->mtu - kDatagramOverhead; }
 
+  std::size_t mtu() const { return session_ ? session_->mtu : mtu_; }
+  bool calls() const { return calls_; }
   std::optional<wire::Endpoint> peer() const { return peer_; }
   const Counts& counts() const { return counts_; }
 
@@ -103,6 +115,8 @@ class Channel {
   bool hear_hello(Bytes hello, wire::Endpoint from, LocalTime arrived);
   bool hear_answer(Bytes answer, LocalTime arrived);
   std::optional<Bytes> hear_data(Bytes datagram, wire::Endpoint from, LocalTime arrived);
+  bool gives_way_to(wire::Endpoint caller, LocalTime now);
+  bool must_narrow() const { return session_ && session_->mtu > mtu_; }
   void seal(Bytes content, MutableBytes datagram);
 
   Number number_;
@@ -116,6 +130,9 @@ class Channel {
   std::optional<LocalTime> heard_at_;
   std::optional<Call> call_;
   std::optional<Offer> offer_;
+  Duration hold_ = 1s;
+  std::optional<LocalTime> rival_since_;  ///< it has called again and again since then
+  LocalTime rival_heard_at_;
   Token token_;
   std::optional<LocalTime> false_hello_at_;
   std::vector<std::uint8_t> opened_;

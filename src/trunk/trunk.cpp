@@ -8,6 +8,8 @@
 namespace corvane::trunk {
 namespace {
 
+constexpr auto kTrial = static_cast<Kind>(16);
+
 constexpr std::size_t kProbeBytes = 25;
 constexpr std::int64_t kNoFloor = std::numeric_limits<std::int64_t>::min();
 
@@ -30,7 +32,9 @@ bool is_within(std::optional<LocalTime> time, Duration span, LocalTime now) { re
 Trunk::Trunk(const Settings& settings, Transport& transport, Deliver deliver)
     : channel_(settings.number, settings.keys, settings.listener, settings.mtu, transport, settings.suite),
       deliver_(std::move(deliver)),
-      spec_{.patience = settings.latency, .bytes_per_second = static_cast<double>(settings.bits_per_second) / 8 / 2} {
+      spec_{.patience = settings.latency, .bytes_per_second = static_cast<double>(settings.bits_per_second) / 8 / 2},
+      trial_(settings.mtu - kDatagramOverhead) {
+  trial_.front() = static_cast<std::uint8_t>(kTrial);
   make_tunnel(settings.mtu - kDatagramOverhead);
 }
 
@@ -52,6 +56,7 @@ void Trunk::begin_session(LocalTime now) {
   batched_ = 0;
   session_began_ = probe_due_ = now;
   floor_ = {};
+  width_ = {};
   heard_at_ = answered_at_ = std::nullopt;
   latest_floor_ = round_trip_ = std::nullopt;
   has_carrier_ = false;
@@ -59,15 +64,24 @@ void Trunk::begin_session(LocalTime now) {
 
 // ---- Receiving
 
-void Trunk::receive(Bytes datagram, wire::Endpoint from, LocalTime arrived) {
+bool Trunk::receive(Bytes datagram, wire::Endpoint from, LocalTime arrived) {
+  channel_.hold_for(silence_of_a_cut());
   const std::optional<Bytes> content = channel_.receive(datagram, from, arrived);
   if (channel_.counts().sessions != sessions_) begin_session(arrived);
-  if (!content) return;
+  if (!content) return false;
   arrived_ = arrived;
   const auto kind = static_cast<Kind>(content->front());
   if (kind == Kind::piece) receiver_->hear_piece(*content, arrived);
   if (kind == Kind::want) sender_->hear_want(*content, std::max(arrived, flushed_at_), round_trip_.value_or(0ns) / 2);
   if (kind == Kind::note) hear_probe(*content, arrived);
+  if (kind == kTrial) hear_trial(*content, arrived);
+  return channel_.peer() == from;
+}
+
+void Trunk::hear_trial(Bytes content, LocalTime arrived) {
+  if (content.size() > channel_.content_bytes()) return;
+  if (!channel_.calls()) return channel_.send_now(Bytes(trial_).first(content.size()));
+  width_.hear_echo(content.size() + kDatagramOverhead, channel_.mtu(), arrived);
 }
 
 void Trunk::hear_probe(Bytes content, LocalTime arrived) {
@@ -125,6 +139,16 @@ void Trunk::send_probe(Bytes frame, LocalTime now) {
   channel_.send_now(out.written());
 }
 
+// Probes and PTP are short, so a path that drops fragments would otherwise give a carrier and time, and no sound.
+void Trunk::try_width(LocalTime now) {
+  if (const std::optional<std::size_t> narrower = width_.narrower()) {
+    has_narrowed_ = true;
+    return channel_.narrow_to(*narrower);
+  }
+  width_.tend(channel_.mtu(), round_trip_.value_or(0ns), now,
+              [this](std::size_t size) { channel_.send_now(Bytes(trial_).first(size - kDatagramOverhead)); });
+}
+
 LocalTime Trunk::flush(LocalTime now) {
   flushed_at_ = now;
   if (now >= probe_due_) {
@@ -132,6 +156,7 @@ LocalTime Trunk::flush(LocalTime now) {
     if (channel_.has_session()) send_probe({}, now);
     probe_due_ = now + (channel_.has_session() && is_heard ? kBetweenProbes : kBetweenUnansweredProbes);
   }
+  if (has_carrier_ && channel_.calls()) try_width(now);
   channel_.tend(now);
   if (channel_.has_session()) {
     receiver_->tend(now);
@@ -142,6 +167,8 @@ LocalTime Trunk::flush(LocalTime now) {
   return probe_due_;
 }
 
-Trunk::Status Trunk::status() const { return {channel_.counts(), receiver_->counts(), channel_.peer(), round_trip_}; }
+Trunk::Status Trunk::status() const {
+  return {channel_.counts(), receiver_->counts(), channel_.peer(), round_trip_, channel_.mtu(), has_narrowed_};
+}
 
 }  // namespace corvane::trunk

@@ -2,10 +2,12 @@
 //
 //   batch:  (length (2)  frame)...       which the tunnel cuts into datagrams, and repairs
 //   probe:  kind (1)  sent (8)  pieces sent so far (8)  transit floor of the way back (8)  a PTP frame, or nothing
+//   trial:  kind (1)  zeros              which the listener sends back, to show how wide the path is
 #pragma once
 
 #include "timing/status.hpp"
 #include "trunk/channel.hpp"
+#include "trunk/path_width.hpp"
 #include "trunk/transit_floor.hpp"
 #include "trunk/tunnel_receiver.hpp"
 
@@ -22,6 +24,7 @@ struct Settings {
   Duration latency = 100ms;                    ///< after which a lost frame is no longer asked for
   std::int64_t bits_per_second = 800'000'000;  ///< the most that it is expected to carry, each way
   Suite suite = best_suite();                  ///< the ends agree on the lesser
+  wire::Marks marks{};                         ///< of its own datagrams: timing's for the urgent, and audio's
 };
 
 class Trunk {
@@ -35,13 +38,15 @@ class Trunk {
     TunnelCounts pieces;
     std::optional<wire::Endpoint> peer;
     std::optional<Duration> round_trip;  ///< the quickest lately
+    std::size_t mtu = 0;                 ///< that the ends have agreed on
+    bool has_narrowed = false;           ///< since the path drops anything larger
   };
 
   Trunk(const Settings& settings, Transport& transport, Deliver deliver);
   Trunk(Trunk&&) = delete;
 
-  /// `arrived` may be late, but never early.
-  void receive(Bytes datagram, wire::Endpoint from, LocalTime arrived);
+  /// `arrived` may be late, but never early. True if the datagram is the far end's, from where that now is.
+  bool receive(Bytes datagram, wire::Endpoint from, LocalTime arrived);
 
   /// PTP leaves at once, and `now` is its departure. The rest may wait for flush(). False if there is no carrier.
   bool send(Bytes frame, LocalTime now);
@@ -52,6 +57,9 @@ class Trunk {
   /// True while each end hears the other, as of the last flush(). It drops for a moment when either end restarts.
   bool has_carrier() const { return has_carrier_; }
 
+  /// For a caller whose listener has a name.
+  void set_listeners_address(wire::Ipv4 address) { channel_.set_listeners_address(address); }
+
   Status status() const;
 
  private:
@@ -61,6 +69,8 @@ class Trunk {
   void begin_session(LocalTime now);
   void make_tunnel(std::size_t content_bytes);
   void hear_probe(Bytes content, LocalTime arrived);
+  void hear_trial(Bytes content, LocalTime arrived);
+  void try_width(LocalTime now);
   void unpack(Bytes batch);
   void send_probe(Bytes frame, LocalTime now);
   void send_batch(LocalTime now);
@@ -85,6 +95,10 @@ class Trunk {
   std::optional<Duration> latest_floor_;
   std::optional<Duration> round_trip_;
   bool has_carrier_ = false;
+
+  std::vector<std::uint8_t> trial_;
+  PathWidth width_;
+  bool has_narrowed_ = false;
 };
 
 }  // namespace corvane::trunk

@@ -5,6 +5,7 @@
 #include <boost/circular_buffer.hpp>
 
 #include "native/host_clock.hpp"
+#include "trunk/host_lookup.hpp"
 #include "trunk/udp_socket.hpp"
 #include "wire/address_text.hpp"
 #include "wire/classify.hpp"
@@ -22,6 +23,9 @@ constexpr std::size_t kEnoughBuffer = 4 << 20;
 /// However much junk comes, it wakes an idle switch no more often than this, or than its tick.
 constexpr Duration kBetweenWakes = 1ms;
 
+/// A router that tracked the flow while its NAT was being set up spoils it for as long as the same port keeps sending.
+constexpr Duration kSilenceBeforeRedialling = 2s;
+
 constexpr Duration kBetweenWarnings = 10s;
 
 std::size_t bytes_in(Duration span, const Settings& settings) {
@@ -34,11 +38,21 @@ TrueTime raw(LocalTime time) { return {time.ns}; }
 
 class UdpPort final : public ports::Port {
  public:
-  UdpPort(ports::Poller& poller, std::string name, std::unique_ptr<UdpSocket> socket, const Settings& settings)
+  UdpPort(ports::Poller& poller, std::string name, std::unique_ptr<UdpSocket> socket, const Settings& settings,
+          const std::string& host)
       : name_(std::move(name)),
+        poller_(poller),
         socket_(std::move(socket)),
-        watch_(poller, socket_->descriptor(), [] {}),
-        trunk_(settings, *socket_, [this](Bytes frame, LocalTime at) { deliver(frame, raw(at)); }) {}
+        trunk_(settings, *socket_, [this](Bytes frame, LocalTime at) { deliver(frame, raw(at)); }),
+        calls_(settings.listener.has_value()) {
+    socket_->set_marks(settings.marks);
+    watch_.emplace(poller, socket_->descriptor(), [] {});
+    if (const auto address = wire::parse_ipv4(host)) {
+      trunk_.set_listeners_address(*address);
+    } else if (!host.empty()) {
+      lookup_.emplace(host);
+    }
+  }
 
   // PTP is read in its place among media. Its stamp does not depend on that.
   bool receive(TrueTime now, std::size_t most, Receiver& receiver) override {
@@ -52,7 +66,7 @@ class UdpPort final : public ports::Port {
     for (std::size_t datagrams = 0; datagrams < most && delivered_ < most; ++datagrams) {
       const std::optional<UdpSocket::Datagram> datagram = socket_->receive();
       if (!datagram) return false;
-      if (is_enabled_) trunk_.receive(datagram->bytes, datagram->from, local(datagram->arrived));
+      if (is_enabled_) hear(*datagram);
     }
     return true;
   }
@@ -66,6 +80,7 @@ class UdpPort final : public ports::Port {
 
   TrueTime flush(TrueTime now) override {
     if (!is_enabled_) return TrueTime::never();
+    if (calls_) keep_calling(now);
     const TrueTime due = raw(trunk_.flush(local(native::machine_now())));
     socket_->send_queue();
     report(now);
@@ -73,9 +88,9 @@ class UdpPort final : public ports::Port {
   }
 
   TrueTime prepare_to_sleep() override {
-    if (watch_.has_fired()) {
+    if (watch_->has_fired()) {
       if (now_ < resumed_ + kBetweenWakes) return now_;
-      watch_.resume();
+      watch_->resume();
       resumed_ = now_;
     }
     return socket_->holds_datagrams() ? now_ : TrueTime::never();
@@ -100,6 +115,28 @@ class UdpPort final : public ports::Port {
     TrueTime at;
   };
 
+  // A handshake is answered from wherever it was sent to, but only the caller in service moves the trunk's own address.
+  void hear(const UdpSocket::Datagram& datagram) {
+    heard_at_ = now_;
+    if (!calls_) socket_->send_from(datagram.to);
+    if (trunk_.receive(datagram.bytes, datagram.from, local(datagram.arrived)) && !calls_) called_ = datagram.to;
+    socket_->send_from(called_);
+  }
+
+  void keep_calling(TrueTime now) {
+    if (trunk_.has_carrier()) {
+      heard_at_ = now;
+      return;
+    }
+    if (lookup_) trunk_.set_listeners_address(lookup_->address());
+    if (now - heard_at_ < kSilenceBeforeRedialling) return;
+    heard_at_ = now;
+    if (lookup_) lookup_->ask_again();
+    watch_.reset();
+    socket_->take_new_port();
+    watch_.emplace(poller_, socket_->descriptor(), [] {});
+  }
+
   void deliver(Bytes frame, TrueTime at) {
     ++delivered_;
     if (at < now_ - kOldestFrame) {
@@ -118,13 +155,24 @@ class UdpPort final : public ports::Port {
     if (trunk_.has_carrier() && !had_carrier_) {
       spdlog::info("the trunk {} leads to {}:{}, with a round trip of {:.2f} ms", name_,
                    wire::dotted(status.peer->address), status.peer->port, milliseconds(*status.round_trip));
+      if (status.has_narrowed && std::exchange(told_mtu_, status.mtu) != status.mtu) {
+        spdlog::warn("the path of the trunk {} drops longer datagrams and fragments, so the trunk now uses an MTU of {}; "
+                     "lower `mtu` in the machines file, and it will play at once after a restart", name_, status.mtu);
+      }
     }
     had_carrier_ = trunk_.has_carrier();
     if (now < warning_due_) return;
     warning_due_ = now + kBetweenWarnings;
     if (const std::uint64_t lost = status.pieces.unrepaired - warned_.pieces.unrepaired; lost > 0)
       spdlog::warn("the trunk {} has lost {} datagrams that could not be repaired in time", name_, lost);
-    if (status.channel.sessions == 0 && status.peer && !std::exchange(has_told_of_no_answer_, true)) {
+    if (status.channel.rivals > warned_.channel.rivals && status.channel.sessions == warned_.channel.sessions) {
+      spdlog::warn("a second machine has the keys of the trunk {}; the one at {} keeps it, so switch the other off",
+                   name_, wire::dotted(status.peer->address));
+    }
+    if (lookup_ && lookup_->address() == wire::Ipv4{}) {
+      spdlog::warn("the trunk {} cannot find the host \"{}\", and keeps trying; check the name and the name server, or "
+                   "give its IPv4 address", name_, lookup_->host());
+    } else if (status.channel.sessions == 0 && status.peer && !std::exchange(has_told_of_no_answer_, true)) {
       spdlog::warn(
           "the trunk {} has no answer from {}:{}; check that its switch runs, that UDP gets there, and that both "
           "machines have their folders from the same deployment",
@@ -134,10 +182,16 @@ class UdpPort final : public ports::Port {
   }
 
   std::string name_;
+  ports::Poller& poller_;
   std::unique_ptr<UdpSocket> socket_;
-  ports::Poller::Watch watch_;
+  std::optional<ports::Poller::Watch> watch_;
   Trunk trunk_;
   bool is_enabled_ = true;
+
+  bool calls_;
+  std::optional<HostLookup> lookup_;
+  TrueTime heard_at_ = native::machine_now();  ///< or when it last took a new port
+  wire::Ipv4 called_;                          ///< of a listener: the address by which its caller knows it
 
   TrueTime now_;  ///< of the turn
   TrueTime resumed_;
@@ -149,13 +203,15 @@ class UdpPort final : public ports::Port {
 
   bool had_carrier_ = false;
   bool has_told_of_no_answer_ = false;
+  std::size_t told_mtu_ = 0;
   TrueTime warning_due_ = native::machine_now() + kBetweenWarnings;
   Trunk::Status warned_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<ports::Port>> UdpPorts::open(ports::Poller& poller, std::string name, const Settings& settings) {
+Result<std::unique_ptr<ports::Port>> UdpPorts::open(ports::Poller& poller, std::string name, const Settings& settings,
+ const std::string& host) {
   // All that could still play. A switch that is behind would only fall further behind by asking for it again.
   const std::size_t buffer_bytes = bytes_in(settings.latency, settings) + (1 << 20);
   if (!settings.listener) listening_.push_back(settings.number);
@@ -168,7 +224,7 @@ Result<std::unique_ptr<ports::Port>> UdpPorts::open(ports::Poller& poller, std::
     spdlog::warn("the trunk {} has a buffer of only {} bytes; raise net.core.rmem_max and wmem_max to {} or more", name,
                  (*socket)->buffer_bytes(), least);
   }
-  return std::make_unique<UdpPort>(poller, std::move(name), std::move(*socket), settings);
+  return std::make_unique<UdpPort>(poller, std::move(name), std::move(*socket), settings, host);
 }
 
 }  // namespace corvane::trunk

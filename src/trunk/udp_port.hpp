@@ -13,8 +13,9 @@ class UdpPorts {
   /// Those that call use its address too, with a port that the host chooses.
   explicit UdpPorts(wire::Endpoint own) : own_(own) {}
 
-  /// `name` is for the log.
-  Result<std::unique_ptr<ports::Port>> open(ports::Poller& poller, std::string name, const Settings& settings);
+  /// `name` is for the log. A `host` is a name or an IPv4 address, and takes the place of the listener's address.
+  Result<std::unique_ptr<ports::Port>> open(ports::Poller& poller, std::string name, const Settings& settings,
+                                            const std::string& host = {});
 
  private:
   wire::Endpoint own_;

@@ -37,21 +37,27 @@ struct Message {
     return {.msg_name = &to, .msg_namelen = sizeof to, .msg_iov = &part, .msg_iovlen = 1};
   }
 
+  msghdr prepare(wire::Ipv4 source, wire::Endpoint endpoint, Bytes bytes, std::uint8_t dscp) {
+    msghdr header = prepare(endpoint, bytes);
+    options = {};
+    header.msg_control = options.data();
+    add_option(header, SOL_IP, IP_TOS, int{dscp << 2});
+    if (source != wire::Ipv4{})
+      add_option(header, SOL_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = {htonl(source.bits)}});
+    return header;
+  }
+
   template <class Value>
   void add_option(msghdr& header, int level, int type, Value value) {
-    option = {};
-    header.msg_control = option.data();
-    header.msg_controllen = CMSG_SPACE(sizeof value);
-    cmsghdr* first = CMSG_FIRSTHDR(&header);
-    first->cmsg_len = CMSG_LEN(sizeof value);
-    first->cmsg_level = level;
-    first->cmsg_type = type;
-    std::memcpy(CMSG_DATA(first), &value, sizeof value);
+    const cmsghdr option{.cmsg_len = CMSG_LEN(sizeof value), .cmsg_level = level, .cmsg_type = type};
+    std::memcpy(&options[header.msg_controllen], &option, sizeof option);
+    std::memcpy(&options[header.msg_controllen + CMSG_LEN(0)], &value, sizeof value);
+    header.msg_controllen += CMSG_SPACE(sizeof value);
   }
 
   sockaddr_in to;
   iovec part;
-  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(int))> option;
+  alignas(cmsghdr) std::array<std::uint8_t, 2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in_pktinfo))> options;
 };
 
 /// The wall clock is read first, so that a pause between the two readings makes stamps late, and not early.
@@ -60,7 +66,7 @@ Duration raw_ahead_of_wall() {
   return native::machine_now() - TrueTime{} - wall;
 }
 
-Result<std::unique_ptr<UdpSocket>> open_socket(wire::Endpoint own, std::size_t buffer_bytes, bool shares_port) {
+Result<Descriptor> open_socket(wire::Endpoint own, std::size_t buffer_bytes, bool shares_port) {
   Descriptor made(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (made && shares_port) set(made, SOL_SOCKET, SO_REUSEPORT, 1);
   const sockaddr_in address = address_of(own);
@@ -72,11 +78,13 @@ Result<std::unique_ptr<UdpSocket>> open_socket(wire::Endpoint own, std::size_t b
   if (!set(made, SOL_SOCKET, SO_SNDBUFFORCE, bytes)) set(made, SOL_SOCKET, SO_SNDBUF, bytes);
   set(made, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set(made, SOL_UDP, UDP_GRO, 1);
-  set(made, SOL_IP, IP_TOS, wire::kDefaultMarks.audio << 2);
+  set(made, SOL_IP, IP_PKTINFO, 1);
   // Where a path is narrower than was said, fragments are better than nothing.
   set(made, SOL_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
-  return std::make_unique<UdpSocket>(std::move(made));
+  return made;
 }
+
+std::unique_ptr<UdpSocket> wrap(Descriptor socket) { return std::make_unique<UdpSocket>(std::move(socket)); }
 
 }  // namespace
 
@@ -92,7 +100,7 @@ Result<wire::Endpoint> resolve(const std::string& host, std::uint16_t port) {
 }
 
 Result<std::unique_ptr<UdpSocket>> UdpSocket::open(wire::Endpoint own, std::size_t buffer_bytes) {
-  return open_socket(own, buffer_bytes, false);
+  return open_socket(own, buffer_bytes, false).map(wrap);
 }
 
 Result<std::unique_ptr<UdpSocket>> UdpSocket::open_shared(wire::Endpoint own, std::size_t buffer_bytes,
@@ -101,7 +109,7 @@ Result<std::unique_ptr<UdpSocket>> UdpSocket::open_shared(wire::Endpoint own, st
   if (numbers.size() == 1) {
     if (const auto alone = open(own, 0); !alone) return tl::unexpected(alone.error());
   }
-  Result<std::unique_ptr<UdpSocket>> made = open_socket(own, buffer_bytes, true);
+  Result<std::unique_ptr<UdpSocket>> made = open_socket(own, buffer_bytes, true).map(wrap);
   if (!made) return made;
   std::vector<sock_filter> steps{BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0)};
   for (std::uint32_t place = 0; place < numbers.size(); ++place) {
@@ -118,6 +126,10 @@ Result<std::unique_ptr<UdpSocket>> UdpSocket::open_shared(wire::Endpoint own, st
 UdpSocket::UdpSocket(Descriptor socket)
     : socket_(std::move(socket)), outbox_(kOutboxBytes), inbox_(1 << 16), raw_ahead_(raw_ahead_of_wall()) {
   runs_.reserve(kMostRuns);
+}
+
+void UdpSocket::take_new_port() {
+  if (Result<Descriptor> made = open_socket({address().address, 0}, buffer_bytes(), false)) socket_ = std::move(*made);
 }
 
 wire::Endpoint UdpSocket::address() const {
@@ -139,8 +151,7 @@ std::size_t UdpSocket::buffer_bytes() const {
 
 void UdpSocket::send_now(wire::Endpoint to, Bytes datagram) {
   Message message;
-  msghdr header = message.prepare(to, datagram);
-  message.add_option(header, SOL_IP, IP_TOS, int{wire::kDefaultMarks.timing << 2});
+  const msghdr header = message.prepare(source_, to, datagram, marks_.timing);
   sendmsg(socket_.number(), &header, 0);
 }
 
@@ -164,7 +175,7 @@ void UdpSocket::send_queue() {
   std::array<mmsghdr, kMostRuns> headers;
   for (std::size_t n = 0; n < runs_.size(); ++n) {
     const Run& run = runs_[n];
-    headers[n] = {messages[n].prepare(run.to, run.bytes)};
+    headers[n] = {messages[n].prepare(source_, run.to, run.bytes, marks_.audio)};
     if (run.bytes.size() > run.segment)
       messages[n].add_option(headers[n].msg_hdr, SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(run.segment));
   }
@@ -185,7 +196,8 @@ void UdpSocket::send_queue() {
 void UdpSocket::send_apart(const Run& run) const {
   for (std::size_t at = 0; at < run.bytes.size(); at += run.segment) {
     Message message;
-    const msghdr header = message.prepare(run.to, run.bytes.subspan(at, std::min(run.segment, run.bytes.size() - at)));
+    const Bytes datagram = run.bytes.subspan(at, std::min(run.segment, run.bytes.size() - at));
+    const msghdr header = message.prepare(source_, run.to, datagram, marks_.audio);
     sendmsg(socket_.number(), &header, 0);
   }
 }
@@ -202,7 +214,8 @@ std::optional<UdpSocket::Datagram> UdpSocket::receive() {
 
 // The kernel stamps by the wall clock, which may be slewed or stepped while a datagram waits.
 bool UdpSocket::read() {
-  alignas(cmsghdr) std::array<std::uint8_t, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int))> options{};
+  constexpr std::size_t kRoom = CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in_pktinfo));
+  alignas(cmsghdr) std::array<std::uint8_t, kRoom> options{};
   Message message;
   msghdr header = message.prepare({}, inbox_);
   header.msg_control = options.data();
@@ -218,6 +231,10 @@ bool UdpSocket::read() {
       timespec stamp{};
       std::memcpy(&stamp, CMSG_DATA(option), sizeof stamp);
       unread_.arrived = std::min(unread_.arrived, TrueTime{} + stamp.tv_sec * 1s + stamp.tv_nsec * 1ns + raw_ahead_);
+    } else if (option->cmsg_level == SOL_IP && option->cmsg_type == IP_PKTINFO) {
+      in_pktinfo way{};
+      std::memcpy(&way, CMSG_DATA(option), sizeof way);
+      unread_.to = {ntohl(way.ipi_spec_dst.s_addr)};
     } else if (option->cmsg_level == SOL_UDP && option->cmsg_type == UDP_GRO) {
       int segment = 0;
       std::memcpy(&segment, CMSG_DATA(option), sizeof segment);

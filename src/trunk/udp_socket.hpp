@@ -20,6 +20,7 @@ class UdpSocket final : public Transport {
     Bytes bytes;  ///< until the next receive()
     wire::Endpoint from;
     TrueTime arrived;  ///< by the machine's raw clock. It may be late, but is never early
+    wire::Ipv4 to{};   ///< which of this machine's addresses was called
   };
 
   /// An address or a port of zero is the host's to choose. `buffer_bytes` is asked of the kernel, each way.
@@ -31,6 +32,13 @@ class UdpSocket final : public Transport {
                                                         std::span<const Number> numbers);
 
   explicit UdpSocket(Descriptor socket);
+
+  /// Gives up its port for another that the host chooses. descriptor() changes, unless that fails.
+  void take_new_port();
+
+  /// NAT and firewalls pass only answers from the address that was called. Zero is the host's choice.
+  void send_from(wire::Ipv4 address) { source_ = address; }
+  void set_marks(const wire::Marks& marks) { marks_ = marks; }
 
   /// With PTP's DSCP. What is queued has audio's.
   void send_now(wire::Endpoint to, Bytes datagram) override;
@@ -60,6 +68,8 @@ class UdpSocket final : public Transport {
   void send_apart(const Run& run) const;
 
   Descriptor socket_;
+  wire::Ipv4 source_;
+  wire::Marks marks_;
   std::vector<std::uint8_t> outbox_;
   std::size_t queued_ = 0;
   std::vector<Run> runs_;

@@ -55,6 +55,7 @@ struct Conditions {
   double loss = 0;
   double duplication = 0;
   Bottleneck* bottleneck = nullptr;
+  std::size_t width = kMostMtu;  ///< it drops longer datagrams, and their fragments
 };
 
 /// Datagrams overtake each other whenever their delays allow.
@@ -92,12 +93,16 @@ class Cable {
       EXPECT_LE(datagram.bytes.size() + 28, settings.mtu);
       bytes_sent += datagram.bytes.size();
       if (records) recorded.push_back(datagram);
-      if (cable.random.chance(outward.loss)) return;
+      Random& random = is_urgent && is_trials_size(datagram.bytes.size() + 28) ? cable.trials_random : cable.random;
+      if (random.chance(outward.loss) || datagram.bytes.size() + 28 > outward.width) return;
       const std::optional<Duration> wait =
           outward.bottleneck != nullptr ? outward.bottleneck->take(datagram.bytes.size(), cable.now, is_urgent) : 0ns;
       if (!wait) return;
-      for (int copies = cable.random.chance(outward.duplication) ? 2 : 1; copies > 0; --copies)
-        cable.in_flight.emplace(cable.now + *wait + outward.delay(cable.random, cable.now), datagram);
+      for (int copies = random.chance(outward.duplication) ? 2 : 1; copies > 0; --copies)
+        cable.in_flight.emplace(cable.now + *wait + outward.delay(random, cable.now), datagram);
+    }
+    bool is_trials_size(std::size_t size) const {
+      return size == settings.mtu || std::ranges::count(PathWidth::kUsualSizes, size) > 0;
     }
 
     Cable& cable;
@@ -114,7 +119,7 @@ class Cable {
   };
 
   explicit Cable(std::uint64_t seed = 1) : random(seed) {
-    caller.settings.listener = kListener;
+    caller.settings.listener = spare.settings.listener = kListener;
     caller.oscillator.origin = 100h;
   }
 
@@ -142,6 +147,7 @@ class Cable {
     for (const TestTime until = now + span; now < until;) {
       listener.flush();
       caller.flush();
+      spare.flush();
       arrive_until(now + 1ms);
     }
   }
@@ -156,15 +162,17 @@ class Cable {
   }
 
   void hand_over(const Datagram& datagram) {
-    End& end = datagram.to == listener.address ? listener : caller;
+    End& end = datagram.to == listener.address ? listener : datagram.to == spare.address ? spare : caller;
     if (datagram.to == end.address && end.trunk) end.trunk->receive(datagram.bytes, datagram.from, end.now());
   }
 
   Random random;
+  Random trials_random = Random(random).fork(1);  ///< so that trials of the path's width change no other datagram's fate
   TestTime now;
   std::multimap<TestTime, Datagram> in_flight;
   End listener{*this, kListener};
   End caller{*this, kCaller};
+  End spare{*this, {wire::Ipv4::of(198, 51, 100, 2), 40000}};  ///< another machine with the caller's keys
 };
 
 }  // namespace corvane::trunk

@@ -1,6 +1,8 @@
 // Real sockets on loopback. Nothing here depends on how promptly the host runs it.
 #include <gtest/gtest.h>
+#include <netinet/in.h>
 #include <poll.h>
+#include <sys/socket.h>
 
 #include <set>
 #include <thread>
@@ -145,6 +147,55 @@ TEST_F(OnLoopback, PortsShowTheFarEndNoCarrierWhileDisabled) {
     EXPECT_TRUE(
         eventually([&] { return upper.port->has_carrier() == enabled && lower.port->has_carrier() == enabled; }));
   }
+}
+
+TEST_F(OnLoopback, AHubAnswersFromTheAddressThatWasCalled) {
+  const auto nat = UdpSocket::open(kLoopback, 1 << 20).value();
+  const wire::Endpoint second{own.address, UdpSocket::open({}, 0).value()->address().port};
+  upper.port = UdpPorts({{}, second.port}).open(poller, "down", {.number = 7, .keys = {{1}}}).value();
+  Trunk caller({.number = 7, .keys = {{1}}, .listener = second}, *nat, [](Bytes, LocalTime) {});
+  EXPECT_TRUE(eventually([&] {
+    while (const std::optional<UdpSocket::Datagram> answer = nat->receive()) {
+      EXPECT_EQ(answer->from, second);
+      caller.receive(answer->bytes, answer->from, {answer->arrived.ns});
+    }
+    caller.flush({machine_now().ns});
+    return caller.has_carrier();
+  }));
+}
+
+TEST_F(OnLoopback, ACallerLooksItsHubUpAndTakesANewPortWhileItGetsNoAnswer) {
+  const auto silent_hub = UdpSocket::open(kLoopback, 1 << 20).value();
+  const Settings settings{.keys = {{1}}, .listener = wire::Endpoint{.port = silent_hub->address().port}};
+  lower.port = UdpPorts(kLoopback).open(poller, "up", settings, "localhost").value();
+  std::set<std::uint16_t> ports;
+  EXPECT_TRUE(eventually([&] {
+    while (const std::optional<UdpSocket::Datagram> hello = silent_hub->receive()) ports.insert(hello->from.port);
+    return ports.size() > 1;
+  }));
+}
+
+TEST(UdpSocket, MarksItsDatagramsAsTheShowSays) {
+  const auto socket = UdpSocket::open(kLoopback, 1 << 20).value();
+  const int on = 1;
+  setsockopt(socket->descriptor(), SOL_IP, IP_RECVTOS, &on, sizeof on);
+  const auto next_mark = [&] {
+    pollfd watched{socket->descriptor(), POLLIN};
+    poll(&watched, 1, 60'000);
+    alignas(cmsghdr) std::array<std::uint8_t, 256> options{};
+    msghdr header{.msg_control = options.data(), .msg_controllen = options.size()};
+    recvmsg(socket->descriptor(), &header, 0);
+    for (cmsghdr* option = CMSG_FIRSTHDR(&header); option != nullptr; option = CMSG_NXTHDR(&header, option)) {
+      if (option->cmsg_level == SOL_IP && option->cmsg_type == IP_TOS) return *CMSG_DATA(option) >> 2;
+    }
+    return -1;
+  };
+  socket->set_marks({.timing = 56, .audio = 46});
+  socket->send_now(socket->address(), Buffer(10));
+  EXPECT_EQ(next_mark(), 56);
+  socket->queue(socket->address(), 10);
+  socket->send_queue();
+  EXPECT_EQ(next_mark(), 46);
 }
 
 }  // namespace
