@@ -27,6 +27,9 @@ class PlayerActions {
   /// See MediaClock.
   virtual ShowTime heard_until() const { return ShowTime::never(); }
 
+  /// Whether a packet that both legs have gone past may still come, as a trunk's repair does.
+  virtual bool gets_repairs() const { return false; }
+
   /// See platform::Converters.
   virtual std::optional<Outage> take_outage(SampleTime /*now*/) { return std::nullopt; }
 

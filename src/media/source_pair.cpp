@@ -121,9 +121,10 @@ void SourcePair::before_first_plays(const Copy& copy) {
   first_lacks_from_ = lacks ? std::optional(first_lacks_from_.value_or(copy.stamp)) : std::nullopt;
 }
 
-/// Whether a leg that has yet to come to `failed_` may still bring the first source's packets in time.
+/// Whether a leg that has yet to come to `failed_` may still bring the first source's packets in time, or a trunk may.
 bool SourcePair::awaits_slower_leg(ShowTime now) const {
   const ShowTime deadline = time_of(*failed_) + first.latency;
+  if (now < deadline && actions_.gets_repairs()) return true;
   return now < deadline && std::ranges::any_of(kLegs, [&](Leg leg) {
            const auto [packet, margin] = first.stream.merge().newest_on(leg);
            const SampleTime reached = Cadence(first.route.stream.format).stamp(packet + 1);

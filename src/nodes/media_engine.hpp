@@ -78,6 +78,7 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
 
   media::HandOver play(media::Block block) override;
   ShowTime heard_until() const override { return player_.clock().heard_until(); }
+  bool gets_repairs() const override { return grid_.exists(); }
   bool takes_groups() const override { return converters_.takes_groups(); }
   bool admits(const media::Stream& stream, Leg leg, wire::Ipv4 address, std::optional<std::uint32_t> tag) override {
     return source_keys_.admit(stream, leg, address, tag);

@@ -39,6 +39,8 @@ class Amplifier final : media::ReceiverActions {
 
   media::Receiver& receiver() { return engine_.receiver(); }
 
+  void go_behind_trunks() { tasks_[0]->send_on({.interval = 8ms}); }
+
   /// Since the last call.
   int peak() {
     engine_.meter_outputs(true);
@@ -274,6 +276,20 @@ TEST(ABackupSource, StaysOnceNeitherLegCanFillAHoleOfTwentyMilliseconds) {
     amplifier.networks[0] = lacking(300ms, 340ms);
     amplifier.firsts_blue = blue;
     EXPECT_EQ(amplifier.play(800ms), heard);
+  }
+}
+
+TEST(ABackupSource, BehindTrunksIsSelectedOnlyIfNoRepairFillsTheHoleInTime) {
+  using Case = std::tuple<Duration, Duration, std::string>;
+  for (const auto& [until, repair, heard] :
+       {Case{340ms, 90ms, "a800"}, Case{340ms, 1s, "a300 b40 a180 b280"}, Case{1s, 1s, "a300 b500"}}) {
+    Amplifier amplifier({48, 48}, 200ms);
+    amplifier.go_behind_trunks();
+    amplifier.networks[0] = [until = until, repair = repair](Duration stamp) {
+      return stamp < 300ms || stamp >= until ? std::optional(0ns) : repair < 1s ? std::optional(repair) : std::nullopt;
+    };
+    EXPECT_EQ(amplifier.play(800ms), heard);
+    EXPECT_EQ(amplifier.route.is_on_backup(), repair == 1s);
   }
 }
 
