@@ -21,7 +21,7 @@ constexpr char kShow[] = R"(
   controller = [{ name = "controller", switch = "core" }]
   device = [{ name = "desk", kind = "amplifier", switch = "core" },
             { name = "idle", kind = "amplifier", switch = "core", zone = "field", voter = false },
-            { name = "amp", kind = "amplifier", switch = "field", mute_when_unlocked = true }]
+            { name = "amp", kind = "amplifier", switch = "field", zone = "stage", mute_when_unlocked = true }]
   stream = [{ name = "main", from = "desk", channels = 1 }]
   route = [{ stream = "main", to = "amp" }])";
 

@@ -369,6 +369,25 @@ def test_a_new_node_changes_only_its_own_machines_switches(tmp_path, show):
     assert len(set(addresses)) == 7
 
 
+@pytest.mark.parametrize("removed", [[0], [1], [0, 0], [1, 0], [5], [8, 3], [9, 8]])
+def test_no_hub_changes_its_network_when_a_machine_leaves_the_list(tmp_path, show, removed):
+    """Its running switch has the port that the other network's would need."""
+    names = [f"m{n}" for n in range(20)]
+
+    def hubs():
+        index = deployed(tmp_path, show, f"machine = [{{ name = {json.dumps(names)}, cores = 8 }}]")
+        return {(machine["name"], leg) for machine in index["machines"] for leg in LEGS
+                if any("host" not in trunk for trunk in switch_file(tmp_path, machine["name"], leg)["trunk"])}
+
+    before = hubs()
+    for place in removed:
+        del names[place]
+        after = hubs()
+        assert len(before | after) == len({name for name, _ in before | after}) and len(after) == 6
+        assert hubs() == after
+        before = after
+
+
 def test_options_reach_the_nodes_that_they_name(tmp_path, show):
     deployed(tmp_path, show, MACHINES + '[options."amp-*"]\nlanes = 1\nverbose = true\nrecord = "/srv/it\'s \\"here\\""')
     settings = {file.stem: tomllib.loads(file.read_text()) for file in (tmp_path / "out").rglob("nodes/*")}
