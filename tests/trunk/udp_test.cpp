@@ -175,6 +175,16 @@ TEST_F(OnLoopback, ACallerLooksItsHubUpAndTakesANewPortWhileItGetsNoAnswer) {
   }));
 }
 
+// No name server is asked for a name with an empty label.
+TEST(UdpPorts, OpenATrunkWhoseHubCannotBeFound) {
+  ports::Poller poller;
+  const Settings settings{.keys = {{1}}, .listener = wire::Endpoint{.port = 7400}};
+  Switch lower;
+  lower.port = UdpPorts(kLoopback).open(poller, "up", settings, "no..name").value();
+  lower.take_turn();
+  EXPECT_FALSE(lower.port->has_carrier());
+}
+
 TEST(UdpSocket, MarksItsDatagramsAsTheShowSays) {
   const auto socket = UdpSocket::open(kLoopback, 1 << 20).value();
   const int on = 1;
