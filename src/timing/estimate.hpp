@@ -9,18 +9,18 @@ namespace corvane::timing {
 
 /// Gathered link by link from the leader. In nanoseconds: noise adds as variances, and everything else in full.
 struct Uncertainty {
-  double inherited = 0;       ///< how far the leader itself may be from show time
-  double doubt = 0;           ///< the asymmetry that the links may hide
-  double dispute = 0;         ///< how far another path disagrees, here or upstream
-  float surprise = 0;         ///< how far an oscillator has just outrun the drift that the show declares
-  float offset_variance = 0;  ///< ns²
-  float rate_variance = 0;    ///< ppb²
-  float reach = 0;            ///< the path's whole delay: no asymmetry could cause an error beyond this
-  bool steered = false;       ///< the leader may be changing its rate, to follow a reference
-  bool is_coarse = false;     ///< some link has coarse stamps, so no wait would bring a lock
+  double inherited = 0;        ///< how far the leader itself may be from show time
+  double doubt = 0;            ///< the asymmetry that the links may hide
+  double dispute = 0;          ///< how far another path disagrees, here or upstream
+  float surprise = 0;          ///< how far an oscillator has just outrun the drift that the show declares
+  float offset_variance = 0;   ///< ns²
+  float rate_variance = 0;     ///< ppb²
+  float reach = 0;             ///< the path's whole delay: no asymmetry could cause an error beyond this
+  bool steered = false;        ///< the leader may be changing its rate, to follow a reference
+  bool is_coarse = false;      ///< some link has coarse stamps, so no wait would bring a lock
   bool crosses_trunk = false;  ///< so the doubt is half of a round trip, however long that is
-  LocalTime as_of;            ///< the oldest measurement on the path
-  LocalTime linked_at;        ///< the same, leaving out those that the leader came into office with
+  LocalTime as_of;             ///< the oldest measurement on the path
+  LocalTime linked_at;         ///< the same, leaving out those that the leader came into office with
 
   /// From the leader's time, `age` after the measurements, if no oscillator is warming or cooling.
   double distance(Duration age = {}) const;

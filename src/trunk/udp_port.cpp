@@ -156,8 +156,10 @@ class UdpPort final : public ports::Port {
       spdlog::info("the trunk {} leads to {}:{}, with a round trip of {:.2f} ms", name_,
                    wire::dotted(status.peer->address), status.peer->port, milliseconds(*status.round_trip));
       if (status.has_narrowed && std::exchange(told_mtu_, status.mtu) != status.mtu) {
-        spdlog::warn("the path of the trunk {} drops longer datagrams and fragments, so the trunk now uses an MTU of {}; "
-                     "lower `mtu` in the machines file, and it will play at once after a restart", name_, status.mtu);
+        spdlog::warn(
+            "the path of the trunk {} drops longer datagrams and fragments, so the trunk now uses an MTU of {}; "
+            "lower `mtu` in the machines file, and it will play at once after a restart",
+            name_, status.mtu);
       }
     }
     had_carrier_ = trunk_.has_carrier();
@@ -170,8 +172,10 @@ class UdpPort final : public ports::Port {
                    name_, wire::dotted(status.peer->address));
     }
     if (lookup_ && lookup_->address() == wire::Ipv4{}) {
-      spdlog::warn("the trunk {} cannot find the host \"{}\", and keeps trying; check the name and the name server, or "
-                   "give its IPv4 address", name_, lookup_->host());
+      spdlog::warn(
+          "the trunk {} cannot find the host \"{}\", and keeps trying; check the name and the name server, or "
+          "give its IPv4 address",
+          name_, lookup_->host());
     } else if (status.channel.sessions == 0 && status.peer && !std::exchange(has_told_of_no_answer_, true)) {
       spdlog::warn(
           "the trunk {} has no answer from {}:{}; check that its switch runs, that UDP gets there, and that both "
@@ -211,7 +215,7 @@ class UdpPort final : public ports::Port {
 }  // namespace
 
 Result<std::unique_ptr<ports::Port>> UdpPorts::open(ports::Poller& poller, std::string name, const Settings& settings,
- const std::string& host) {
+                                                    const std::string& host) {
   // All that could still play. A switch that is behind would only fall further behind by asking for it again.
   const std::size_t buffer_bytes = bytes_in(settings.latency, settings) + (1 << 20);
   if (!settings.listener) listening_.push_back(settings.number);

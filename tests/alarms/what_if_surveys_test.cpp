@@ -69,7 +69,10 @@ TEST(WhatIfOnTrunks, IsTrueOrSaysThatItCannotTell) {
 TEST(WhatIfOfALossyFeed, DoesNotCountOnALegThatMayBringNothing) {
   when_settled([](show::Show show, const alarms::Monitor& monitor, alarms::Survey survey) {
     show::Stream& stream = show.streams.front();
-    stream.feed.emplace();
+    stream.feed =
+        media::ForeignFeed{media::feed_sdp("v=0\no=- 0 0 IN IP4 10.0.0.1\ns=van\nc=IN IP4 239.69.0.2/32\nt=0 0\n"
+                                           "m=audio 5004 RTP/AVP 96\na=rtpmap:96 L24/48000/1\n")
+                               .value()};
     const auto desk = std::ranges::find(survey.notices, stream.sender, &control::Notice::node);
     desk->report.feeds = {{.stream = stream.media.uid, .state = media::FeedState::playing, .senders = {{1}, {}}}};
     EXPECT_EQ(verdict_for("cut link=desk.red", show, monitor, survey), Verdict::failing);

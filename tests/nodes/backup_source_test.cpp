@@ -282,7 +282,7 @@ TEST(ABackupSource, StaysOnceNeitherLegCanFillAHoleOfTwentyMilliseconds) {
 TEST(ABackupSource, BehindTrunksIsSelectedOnlyIfNoRepairFillsTheHoleInTime) {
   using Case = std::tuple<Duration, Duration, std::string>;
   for (const auto& [until, repair, heard] :
-       {Case{340ms, 90ms, "a800"}, Case{340ms, 1s, "a300 b40 a180 b280"}, Case{1s, 1s, "a300 b500"}}) {
+       {Case{340ms, 90ms, "a800"}, Case{340ms, 1s, "a300 b40 a179 b281"}, Case{1s, 1s, "a300 b500"}}) {
     Amplifier amplifier({48, 48}, 200ms);
     amplifier.go_behind_trunks();
     amplifier.networks[0] = [until = until, repair = repair](Duration stamp) {

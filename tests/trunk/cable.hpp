@@ -167,7 +167,8 @@ class Cable {
   }
 
   Random random;
-  Random trials_random = Random(random).fork(1);  ///< so that trials of the path's width change no other datagram's fate
+  Random trials_random =
+      Random(random).fork(1);  ///< so that trials of the path's width change no other datagram's fate
   TestTime now;
   std::multimap<TestTime, Datagram> in_flight;
   End listener{*this, kListener};

@@ -194,7 +194,7 @@ TEST(UdpSocket, MarksItsDatagramsAsTheShowSays) {
     poll(&watched, 1, 60'000);
     alignas(cmsghdr) std::array<std::uint8_t, 256> options{};
     msghdr header{.msg_control = options.data(), .msg_controllen = options.size()};
-    recvmsg(socket->descriptor(), &header, 0);
+    if (recvmsg(socket->descriptor(), &header, 0) < 0) return -1;
     for (cmsghdr* option = CMSG_FIRSTHDR(&header); option != nullptr; option = CMSG_NXTHDR(&header, option)) {
       if (option->cmsg_level == SOL_IP && option->cmsg_type == IP_TOS) return *CMSG_DATA(option) >> 2;
     }

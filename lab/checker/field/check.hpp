@@ -17,7 +17,7 @@ std::vector<std::filesystem::path> find_evidence(const std::vector<std::filesyst
 struct FaultRecord {
   std::filesystem::path file;
   std::vector<std::string> machines{};
-  std::map<std::string, show::MachineId> homes{};  ///< by node
+  std::map<std::string, show::MachineId> homes{};             ///< by node
   PerLeg<std::map<show::MachineId, show::MachineId>> hubs{};  ///< which each machine calls, if trunks join them
 };
 
