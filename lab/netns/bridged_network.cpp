@@ -6,12 +6,20 @@
 
 #include "installed/core_plan.hpp"
 #include "native/system.hpp"
-#include "os/bridge_port.hpp"
 #include "show/addresses.hpp"
 #include "wire/address_text.hpp"
 
 namespace corvane::netns {
 namespace {
+
+/// Lines for `tc -batch`. A bridge floods IGMPv3 reports, so each host would get every other's. This classic BPF
+/// program drops what leaves `port` for 224.0.0.22.
+std::string drop_igmp_reports(std::string_view port) {
+  return fmt::format(
+      "qdisc add dev {0} clsact\n"
+      "filter add dev {0} egress protocol ip bpf da bytecode \"4,32 0 0 30,21 0 1 3758096406,6 0 0 2,6 0 0 0\"\n",
+      port);
+}
 
 /// Above any index of a node's own. The kernel holds back a veth's change of carrier for up to a second if its two ends
 /// have the same.
@@ -142,7 +150,7 @@ Result<> BridgedNetwork::set_up_switch(NodeId node) const {
     if (port == 0 && !is_root) links += fmt::format("link set dev {} type bridge_slave mcast_router 2\n", interface);
     const bool leads_down = is_root || port > 0;
     filters += leads_down && show_.nodes.size() > installed::kFewNodes
-                   ? os::drop_igmp_reports(interface)
+                   ? drop_igmp_reports(interface)
                    : fmt::format("qdisc add dev {} clsact\n", interface);
     if (self.ptp == timing::SwitchKind::unaware) continue;
 

@@ -43,8 +43,8 @@ Result<> check_options(const show::Show& show, const show::Machines& machines) {
 void print_restarts(const deploy::Deployment& deployment) {
   if (deployment.was_joined_otherwise) {
     fmt::print(
-        "The machines were joined in another way before. Copy all the folders, and restart corvane.target on all "
-        "together.\n");
+        "The machines were joined in another way before. Stop corvane.target on all of them, before you copy "
+        "the folders.\n");
   } else if (!deployment.changed_switches.empty()) {
     fmt::print(
         "The switches have changed on {}. After copying, restart corvane-switch@red on each, and once red is whole "

@@ -12,7 +12,7 @@ constexpr char kHead[] = R"(#!/bin/sh
 # Runs this machine's member of the controllers' store. Any arguments go to etcd.
 set -eu
 name={} host={} port={} peer_port={}
-members={}
+founders={}
 peers='{}'
 )";
 
@@ -21,22 +21,26 @@ constexpr char kBody[] = R"sh(own=$(getent ahostsv4 "$host" | sed -n '/^127/d; s
 case $host in
   127.*) own=$host ;;
   localhost) own=127.0.0.1 ;;
-  *) own=${own:-0.0.0.0} ;;
+  # A floating address is on no interface.
+  *) grep -B1 'host LOCAL' /proc/net/fib_trie | grep -qwF "${own:-none}" || own=0.0.0.0 ;;
 esac
+members=$founders
 files=${CREDENTIALS_DIRECTORY:-$(dirname "$0")}
 authority=$files/authority.crt certificate=$files/machine.crt key=$files/machine.key
 settled=$STATE_DIRECTORY/votes-over-tls
 
 request() { curl -q -fs --http1.1 --connect-timeout 1 -m 10 --noproxy '*' --cacert "$authority" --cert "$certificate" --key "$key" "$@"; }
 ask() { request -d "$3" "https://$1:$port/v3/$2"; } # HOST METHOD BODY
-ask_own() { request --connect-to "::$own:" -d "$2" "https://$host:$port/v3/$1"; }
+ask_own() { request -m 3 --connect-to "::$own:" -d "$2" "https://$host:$port/v3/$1"; }
+has_quorum() { request -m 3 --connect-to "$host::$own:" "https://$1:$port/health" >/dev/null; }
+id_in() { sed 's/.*"id":\([0-9]*\).*/\1/'; }
 
 become_member() {
   scheme=$1
   shift
   # A machine with several networks may call from an address that its certificate does not name.
   export ETCD_EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION=true
-  exec etcd --name "$name" --data-dir "$STATE_DIRECTORY" --pre-vote --auto-compaction-retention 1m \
+  exec setpriv --pdeathsig KILL etcd --name "$name" --data-dir "$STATE_DIRECTORY" --pre-vote --auto-compaction-retention 1m \
     --listen-client-urls "https://$own:$port" --advertise-client-urls "https://$host:$port" \
     --client-cert-auth --trusted-ca-file "$authority" --cert-file "$certificate" --key-file "$key" \
     --listen-peer-urls "$scheme://$own:$peer_port" --initial-advertise-peer-urls "$scheme://$host:$peer_port" \
@@ -44,7 +48,12 @@ become_member() {
     --initial-cluster "$members" "$@"
 }
 
-need_curl() { command -v curl >/dev/null || { echo "install curl, which this member needs to ask the others" >&2; exit 1; }; }
+stop_member() {
+  kill $! 2>/dev/null || :
+  wait
+}
+
+command -v curl >/dev/null || { echo "install curl, which this member needs to ask the others" >&2; exit 1; }
 
 # A scratch etcd answers /health on the peer port, which no member does.
 announce_empty_disk() {
@@ -71,10 +80,16 @@ is_new_to_all() {
 
 # Only a quorum can change the members, and the new one has an id that has cast no vote. It joins as a learner, so that
 # the quorum does not depend on a member that has yet to start. etcd takes one learner at a time.
+# It takes the place of the member that is neither of its peers, unless that one runs: this machine was then replaced.
 join_through() {
-  if id=$(own_entry_at "$1" | grep clientURLs | grep -o '"id":[0-9]*'); then
-    ask "$1" cluster/member/remove "{\"ID\":\"${id#*:}\"}" >/dev/null || return 1
-  fi
+  former=$(members_at "$1" | grep clientURLs) || return 1
+  for founder in $(echo "$founders" | tr , ' '); do
+    [ "${founder%%=*}" = "$name" ] || former=$(echo "$former" | grep -vF -e "\"name\":\"${founder%%=*}\"" -e "${founder#*=}\"")
+  done
+  for id in $(echo "$former" | id_in); do
+    url=$(echo "$former" | sed -n "/\"id\":$id,/s/.*\"peerURLs\":\[\"\([^\"]*\).*/\1/p")
+    ! request "$url/members" >/dev/null && ask "$1" cluster/member/remove "{\"ID\":\"$id\"}" >/dev/null || return 1
+  done
   ask "$1" cluster/member/add "{\"peerURLs\":[\"https://$host:$peer_port\"],\"isLearner\":true}" >/dev/null
   listed=$(members_at "$1") && echo "$listed" | grep -F "//$host:$peer_port\"" | grep -qv '"name"' || return 1
   members=$(echo "$listed" | sed 's/.*"id":\([0-9]*\).*"peerURLs":\["\([^"]*\)".*/\1=\2/' |
@@ -86,7 +101,7 @@ may_start() {
   is_new_to_all && sleep 1 && is_new_to_all && return
   for peer in $peers; do
     if is_new_to "$peer"; then
-      request "https://$peer:$port/health" >/dev/null && is_new_to "$peer"
+      has_quorum "$peer" && is_new_to "$peer"
     else
       join_through "$peer"
     fi && return
@@ -95,11 +110,10 @@ may_start() {
 
 # An empty member that voted under its old id could elect one that lacks what was acknowledged.
 if [ ! -d "$STATE_DIRECTORY/member/wal" ]; then
-  need_curl
   rm -f "$settled"
   echo "this member has no data, so it waits for the other two" >&2
   announce_empty_disk &
-  trap 'kill $!; wait; exit' INT TERM HUP
+  trap 'stop_member; exit' INT TERM HUP
   until may_start; do
     sleep 0.25
     kill -0 $!
@@ -109,37 +123,100 @@ if [ ! -d "$STATE_DIRECTORY/member/wal" ]; then
   rm -rf "$STATE_DIRECTORY/scratch"
 fi
 
-[ ! -e "$settled" ] || become_member https "$@"
+# Only when a quorum runs without this member, and so has all that was acknowledged.
+begin_afresh() { # WHY ARGUMENTS...
+  echo "$1, so this member's data is set aside, and it joins again" >&2
+  rm -rf "$STATE_DIRECTORY/member.before"
+  mv "$STATE_DIRECTORY/member" "$STATE_DIRECTORY/member.before"
+  shift
+  exec "$0" "$@"
+}
 
-# Until it is known to vote over TLS, the member runs as a child, and is asked again and again how it is listed.
-need_curl
-trap 'kill $!; wait; exit' INT TERM HUP
+have_all_moved() { # LISTED
+  for founder in $(echo "$founders" | tr , ' '); do
+    ! echo "$1" | grep -F "\"name\":\"${founder%%=*}\"" | grep -qF "//${founder#*//}\"" || return 1
+  done
+}
+# Each machine's, in the order of the list. It fails unless all three answer.
+revisions() {
+  for each in $(echo "$founders" | sed 's|[^,]*//||g; s/:[0-9]*,*/ /g'); do
+    request --connect-to "$host::$own:" "https://$each:$port/metrics" | grep '^etcd_debugging_mvcc_current_revision ' || return 1
+    echo "$each"
+  done
+}
+is_dropped() {
+  for peer in $peers; do
+    if has_quorum "$peer" && theirs=$(members_at "$peer") && ! echo "$theirs" | grep -qF "\"name\":\"$name\""; then return; fi
+  done
+  return 1
+}
+
+# When all three have moved, they call nobody, and there is never a quorum. The one that is furthest on then starts alone,
+# and the others join it. With no quorum etcd serves nothing at its clients' port, so its metrics go there meanwhile.
+find_the_others() { # ARGUMENTS...
+  seen=
+  echo "this member has a new address and no quorum, so it waits for the other two" >&2
+  become_member https "$@" --listen-client-urls https://127.0.0.1:0 --listen-metrics-urls "https://$own:$port" &
+  while sleep 2 && kill -0 $! 2>/dev/null; do
+    if has_quorum "$host"; then stop_member && exec "$0" "$@"; fi
+    if is_dropped; then stop_member && begin_afresh "another member has started alone" "$@"; fi
+    # A revision that still changes is that of a member which is replaying its log.
+    before=$seen
+    seen=$(revisions) || seen=
+    [ "${seen:-none}" = "$before" ] || continue
+    furthest=$(echo "$seen" | paste -d' ' - - | LC_ALL=C sort -sgrk 2,2 | sed 's/.* //; q')
+    if [ "$furthest" = "$host" ]; then stop_member && exec "$0" "$@" --force-new-cluster; fi
+  done
+}
+
+# The members keep each other's addresses in their data, and only a quorum can change those. So until this one is known
+# to vote over TLS at its present address, it is asked again and again how it is listed.
+trap 'stop_member; exit' INT TERM HUP
 scheme=https misses=0
 become_member $scheme "$@" &
-while sleep 0.25 && kill -0 $!; do
-  entry=$(members_in --connect-to "::$own:" "$scheme://$host:$peer_port/members" | grep -F "//$host:$peer_port\"") || continue
-  id=$(echo "$entry" | sed 's/.*"id":\([0-9]*\).*/\1/') wanted=https
+while ! grep -qsxF "$host" "$settled" && sleep 0.25 && kill -0 $! 2>/dev/null; do
+  listed=$(members_in --connect-to "::$own:" "$scheme://$host:$peer_port/members") || continue
+  entry=$(echo "$listed" | grep -F "\"name\":\"$name\"" || echo "$listed" | grep -F "//$host:$peer_port\"") || continue
+  id=$(echo "$entry" | id_in) wanted=https
   case $entry in
-    *'"http://'*)
-      # The members keep each other's addresses in their data, and this one's is from before TLS. Only a quorum can
-      # change that, and if it reaches none, its peers must be able to call it in plain HTTP.
-      ask_own cluster/member/update "{\"ID\":\"$id\",\"peerURLs\":[\"https://$host:$peer_port\"]}" >/dev/null || misses=$((misses + 1))
-      [ $misses -lt 3 ] || wanted=http ;;
     *'"isLearner":true'*)
       for peer in $peers; do ask "$peer" cluster/member/promote "{\"ID\":\"$id\"}" >/dev/null && break; done ;;
-    *)
+    *"\"https://$host:$peer_port\""*)
       # It serves clients only after it has replayed its log, so the entry may be out of date until then.
-      if [ "${serves-}" ] && [ $scheme = https ]; then : >"$settled"; break; fi
+      if [ "${serves-}" ] && [ $scheme = https ]; then echo "$host" >"$settled"; fi
       ! ask_own maintenance/status '{}' >/dev/null || serves=yes ;;
+    *)
+      ask_own cluster/member/update "{\"ID\":\"$id\",\"peerURLs\":[\"https://$host:$peer_port\"]}" >/dev/null && continue
+      misses=$((misses + 1))
+      if [ ! -e "$settled" ] && echo "$entry" | grep -qF "\"http://$host:$peer_port\""; then
+        # That is from before TLS. If it reaches no quorum, its peers must be able to call it in plain HTTP.
+        [ $misses -lt 10 ] || wanted=http
+      elif [ $misses -ge 3 ] && { have_all_moved "$listed" || is_dropped; }; then
+        stop_member
+        find_the_others "$@"
+      fi ;;
   esac
   [ $wanted != $scheme ] || continue
   [ $wanted = https ] || echo "this member's peer port is open to anyone until a second member runs" >&2
-  kill $!
-  wait
+  stop_member
   scheme=$wanted
   become_member $scheme "$@" &
 done
-wait $!
+
+# etcd panics, with status 2, when its leader knows that its log was once longer. It would do so at every start.
+# It also ends when it hears that it was dropped.
+wait $! && status=0 || status=$?
+for _ in $(seq 30); do
+  if [ "$status" = 2 ]; then
+    if has_quorum "${peers% *}" && has_quorum "${peers#* }"; then begin_afresh "its disk is old or damaged" "$@"; fi
+  elif [ ! -e "$settled" ] || grep -qxF "$host" "$settled"; then
+    break
+  elif is_dropped; then
+    begin_afresh "another member has started alone" "$@"
+  fi
+  sleep 1
+done
+exit "$status"
 )sh";
 
 }  // namespace

@@ -6,7 +6,6 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "deploy/overlay.hpp"
 #include "deploy/switches.hpp"
 #include "deploy/tree.hpp"
 #include "deploy/written_trees.hpp"
@@ -242,8 +241,6 @@ Json index_of(const show::Show& original, const std::vector<Names>& former_names
       nodes.push_back({{"name", node.name}, {"role", show::word_for(node.role, show::kRoleWords)}});
       if (original.nodes[id].name != node.name) nodes.back()["renamed_to"] = original.nodes[id].name;
       nodes.back()["former_names"] = former_names[id];
-      const std::optional<std::string> space = namespace_of(node);
-      if (space && joining_of(deployment.machines) == Joining::overlays) nodes.back()["namespace"] = *space;
       if (joining_of(deployment.machines) == Joining::trunks) nodes.back()["number"] = deployment.numbers[id];
     }
     machines.push_back({{"name", machine.name}, {"host", machine.host}, {"nodes", nodes}});
@@ -351,8 +348,8 @@ Result<> write_machine(Deployment& deployment, show::MachineId machine, const fs
   const KeyPair earlier = read_key_pair(root / "etc/corvane" / kMachine);
   const std::string earlier_switches = switches_in(root);
   const bool had_overlays = fs::exists(root / "etc/corvane/network");
-  const Joining joining = joining_of(deployment.machines);
-  deployment.was_joined_otherwise |= joining == Joining::trunks ? had_overlays : !earlier_switches.empty();
+  const bool has_trunks = joining_of(deployment.machines) == Joining::trunks;
+  deployment.was_joined_otherwise |= had_overlays || (!has_trunks && !earlier_switches.empty());
   fs::remove_all(root / "etc/corvane");
   fs::remove(root / "etc/systemd/system/corvane_network.service");
   copy_wavs(deployment, machine, root);

@@ -197,7 +197,7 @@ Result<> check_machines(const show::Show& show, const show::Machines& machines) 
                   machines.list.front().name, machine.name);
     }
     if (machine.is_remote && joining_of(machines) != Joining::trunks)
-      return fail("{} is remote, which needs trunks; take out `red`, `blue` and `overlays`", machine.name);
+      return fail("{} is remote, which needs trunks; take out `red` and `blue`", machine.name);
   }
   return show::check_holds(show, machines);
 }
@@ -212,13 +212,12 @@ Result<Placement> place(const show::Show& show, const show::Machines& machines, 
   placer.pin([&](const std::string& node, const show::Machine& it) {
     return earlier.contains(node) && earlier.at(node) == it.name;
   });
-  if (joining_of(machines) != Joining::interfaces) {
-    placer.spread_the_vital();
-    placer.fill();
-  }
-  if (joining_of(machines) == Joining::trunks) placer.shorten_paths(machines);
+  if (joining_of(machines) == Joining::interfaces) return placer.finish();
+  placer.spread_the_vital();
+  placer.fill();
+  placer.shorten_paths(machines);
   Result<Placement> placement = placer.finish();
-  if (!placement || joining_of(machines) != Joining::trunks) return placement;
+  if (!placement) return placement;
   return check_capacity(show, machines, *placement).map([&] { return std::move(*placement); });
 }
 

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "deploy/etcd_member.hpp"
-#include "deploy/overlay.hpp"
 #include "deploy/switches.hpp"
 #include "deploy/tree.hpp"
 #include "os/key_file.hpp"
@@ -20,22 +19,7 @@ using Settings = std::map<std::string, std::string>;
 
 constexpr int kApiPort = 8480;
 
-// These two have no dash in their names, or systemd would add the settings of a node to them.
-constexpr char kNetworkUnit[] = R"([Unit]
-Description=Corvane's red and blue networks
-Wants=network-online.target
-After=network-online.target
-PartOf=corvane.target
-
-[Service]
-Type=oneshot
-RemainAfterExit=yes
-ExecStart=/etc/corvane/network up
-ExecStop=/etc/corvane/network down
-Restart=on-failure
-RestartSec=5
-)";
-
+// It has no dash in its name, or systemd would add the settings of a node to it.
 constexpr char kEtcdUnit[] = R"([Unit]
 Description=The store of Corvane's controllers
 Wants=network-online.target
@@ -57,7 +41,6 @@ LoadCredential=machine.key:/etc/corvane/machine.key
 
 constexpr char kNodeDropIn[] = R"([Unit]
 Description=Corvane %j %i
-After=corvane_network.service
 PartOf=corvane.target
 
 [Service]
@@ -122,7 +105,7 @@ Settings add_controller(const Deployment& deployment, const show::Machine& machi
 
 std::string port_of(Joining joining, const show::Machine& machine, const show::Node& node, Leg leg) {
   if (joining == Joining::trunks) return sockets_of(leg) / fmt::format("{}.{}", node.name, name(leg));
-  return joining == Joining::overlays ? interface_of(node, leg) : machine.interfaces[leg];
+  return machine.interfaces[leg];
 }
 
 /// Gives the name of its unit.
@@ -164,7 +147,6 @@ std::string add_node(const Deployment& deployment, show::MachineId home, NodeId 
     drop_in += "ExecStart=\nExecStart=corvane %j --config %d/%j.toml --show /etc/corvane/show.toml\n";
   if (joining == Joining::trunks) drop_in += kPlugsIn;
   if (is_crowded(machine, deployment.placement[home].size())) drop_in += kInACrowd;
-  if (!controls && joining == Joining::overlays) drop_in += "NetworkNamespacePath=/run/netns/corvane-%i\n";
   files[unit(prefix + ".service.d/20-node.conf")] = {drop_in};
   return prefix + node.name + ".service";
 }
@@ -198,11 +180,6 @@ Files files_of(const Deployment& deployment, show::MachineId machine, const KeyP
   for (const Leg leg : kLegs) {
     if (joining_of(deployment.machines) == Joining::trunks)
       units.push_back(add_switch(deployment, machine, leg, files));
-  }
-  if (joining_of(deployment.machines) == Joining::overlays) {
-    files[setting("network")] = {network_script(deployment.show, deployment.machines, machine, nodes),
-                                 File::Kind::script};
-    files[unit(units.emplace_back("corvane_network.service"))] = {kNetworkUnit};
   }
   if (machine < deployment.etcd_members()) {
     files[setting("etcd")] = {etcd_script(etcd_machines(deployment), self), File::Kind::script};

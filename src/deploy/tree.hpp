@@ -11,12 +11,10 @@ namespace corvane::deploy {
 enum class Joining : std::uint8_t {
   interfaces,  ///< each machine is a rack on real red and blue networks
   trunks,      ///< each has a switch of ours for each colour
-  overlays,    ///< each has kernel bridges and VXLAN tunnels
 };
 
 inline Joining joining_of(const show::Machines& machines) {
-  if (!machines.list.front().interfaces.red.empty()) return Joining::interfaces;
-  return machines.has_overlays ? Joining::overlays : Joining::trunks;
+  return machines.list.front().interfaces.red.empty() ? Joining::trunks : Joining::interfaces;
 }
 
 inline constexpr std::size_t kFanOut = 8;

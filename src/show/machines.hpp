@@ -46,9 +46,6 @@ struct Machines {
   std::size_t mtu = 1500;  ///< of the paths between them, IP header included
   Duration wait = 60s;     ///< for the last machine, before most of them start without it
   std::vector<Machine> list;
-  /// `deploy` joins them by VXLAN and bridges, and not by trunks. That gains nothing that was measured: four machines
-  /// played 2.6% of 64 streams so. Choose it only if trunks fail on your machines. See journal/trunks.md.
-  bool has_overlays = false;
   std::vector<NodeOption> options{};
 };
 

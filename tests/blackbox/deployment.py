@@ -4,7 +4,6 @@ import json
 import re
 import subprocess
 
-import pytest
 from namespaces import LEGS, Machine
 from pace import CONTENT
 from product import CORVANE, as_file
@@ -27,7 +26,6 @@ machine = [
   { name = "d", host = "10.9.0.4", cores = 2, holds = ["amp-2"] },
 ]
 """
-OVERLAYS = "overlays = true" + MACHINES
 
 
 def deploy(folder, show, machines, *options):
@@ -49,6 +47,7 @@ class Server(Machine):
         hall.ip(f"link add name to-{self.name} master lan up type veth peer name eth0 netns {self.id}",
                 f"link set dev to-{self.name} type bridge_slave mcast_flood off")
         self.ip(f"address add {entry['host']}/24 dev eth0", "link set dev eth0 up")
+        self.host = entry["host"]
         self.nodes, self.etc, self.services = entry["nodes"], hall.folder / "etc", []
         self.switches, self.environment = {}, ()
         self.etc.mkdir(exist_ok=True)
@@ -59,25 +58,17 @@ class Server(Machine):
         """Copies its folder over what it has, and starts everything."""
         own = self.hall.folder / "out" / self.name / "etc" / "corvane"
         self.must("cp", "-aT", own, self.etc)
-        if (own / "network").exists():
-            if self.run("ip", "link", "add", "type", "vxlan", "id", 1, "dstport", 1).returncode != 0:
-                pytest.skip("this kernel has no VXLAN")
-            self.ip("link delete vxlan0")
-            for _ in range(2):
-                self.must(self.etc / "network", "up")
-        else:
-            for leg in LEGS:
-                self.start_switch(leg)
+        for leg in LEGS:
+            self.start_switch(leg)
 
         # As under systemd, all that the script starts ends with it.
         self.services = [self.serve(f"etcd-{self.name}", "unshare", "--pid", "--kill-child", self.etc / "etcd")] if (own / "etcd").exists() else []
         for node in self.nodes:
-            enter = ("nsenter", f"--net=/run/netns/{node['namespace']}") if "namespace" in node else ()
             listen = ("--listen", self.hall.folder / "heard") * (listens and node["name"].startswith("amp"))
             unit = (own.parent / f"systemd/system/corvane-{node['role']}@.service.d/20-node.conf")
             checks = unit.exists() and "CORVANE_TEST_SIGNAL=1" in unit.read_text()
             command = (CORVANE, node["role"], "--config", f"nodes/{node['name']}.toml", *listen, *("--show", "show.toml") * checks)
-            self.services.append(self.serve(node["name"], *("CORVANE_TEST_SIGNAL=1",) * checks, *enter, *command))
+            self.services.append(self.serve(node["name"], *("CORVANE_TEST_SIGNAL=1",) * checks, *command))
         return self
 
     def serve(self, name, *command):
@@ -99,15 +90,14 @@ class Server(Machine):
             service.wait()
         CONTENT.wait_for(lambda: not self.must("ss", "-Hltn"), 30)
 
+    def move_to(self, host):
+        self.host = host
+        self.ip("address flush dev eth0", f"address add {host}/24 dev eth0")
+
     def must(self, *command):
         done = self.run(*command)
         assert done.returncode == 0, done.stdout + done.stderr
         return done.stdout
-
-    def trunks_that_get(self, *prefixes):
-        listed = json.loads(self.must("nsenter", "--net=/run/netns/corvane_switches", "/usr/sbin/bridge", "-d", "-j", "mdb"))[0]
-        assert not listed["router"]
-        return {it["port"] for it in listed["mdb"] if it["grp"].startswith(prefixes) and it["port"].startswith("trunk")}
 
 
 def servers_in(hall, index):
@@ -139,6 +129,7 @@ def certificate_in(folder):
 
 def await_members(*servers):
     certificate = certificate_in(servers[0].hall.folder / "out/a/etc/corvane")
-    urls = [f"https://10.9.0.{'abc'.index(each.name) + 1}:8479/health" for each in servers]
+    urls = [f"https://{each.host}:8479/health" for each in servers]
     CONTENT.wait_for(lambda: all(status_of(servers[0], url, "-km", 2, *certificate) == 200 for url in urls), 30, servers[-1].services[0].log.read_text)
-    CONTENT.wait_for(lambda: all((each.hall.folder / f"etcd-{each.name}/votes-over-tls").exists() for each in servers), 30)
+    marks = {each.hall.folder / f"etcd-{each.name}/votes-over-tls": each.host for each in servers}
+    CONTENT.wait_for(lambda: all(mark.exists() and mark.read_text().strip() == host for mark, host in marks.items()), 30)

@@ -6,7 +6,7 @@ import subprocess
 import tomllib
 
 import pytest
-from deployment import MACHINES, OVERLAYS, SHOW, await_members, deploy, deployed, servers_in
+from deployment import MACHINES, SHOW, await_members, deploy, deployed, servers_in
 from namespaces import open_hall
 from pace import CONTENT
 from product import CORVANE, REPOSITORY, as_file
@@ -16,16 +16,14 @@ UNPROTECTED = 3
 CLUB = REPOSITORY / "shows" / "club.toml"
 
 
-@pytest.mark.parametrize("machines", [MACHINES, OVERLAYS], ids=["trunks", "overlays"])
-def test_a_deployed_plant_plays_and_takes_a_patch_after_losing_the_machine_that_forwards_red(tmp_path, monkeypatch, machines):
+def test_a_deployed_plant_plays_and_takes_a_patch_after_losing_the_machine_that_forwards_red(tmp_path, monkeypatch):
     noise = write_noise(tmp_path / "music.wav")
-    index = deployed(tmp_path, as_file(SHOW, tmp_path / "show.toml"), machines)
+    index = deployed(tmp_path, as_file(SHOW, tmp_path / "show.toml"), MACHINES)
     token = (tmp_path / "out" / "tokens").read_text().split()[2]
     monkeypatch.setenv("CORVANE_CA", str(tmp_path / "out" / "authority.crt"))
     with open_hall(tmp_path, own_mounts=True) as hall:
         a, b, c, d = (server.install() for server in servers_in(hall, index))
         await_sound(CONTENT, tmp_path / "heard" / "amp-1.wav")
-        assert machines != OVERLAYS or not c.trunks_that_get("239.1.", "239.2."), "nobody else wants the stream"
         compare = (CORVANE, "show", "diff", tmp_path / "show.toml", "--json", "--controller", ",".join(index["controllers"]), "--token", token)
         differences = CONTENT.wait_for(lambda: '"changes"' in (said := d.run(*compare).stdout) and said, 30, lambda: d.run(*compare))
         assert json.loads(differences)["changes"] == [], "an apply of the same file must leave the senders their WAV files"
@@ -37,23 +35,21 @@ def test_a_deployed_plant_plays_and_takes_a_patch_after_losing_the_machine_that_
         CONTENT.wait_for(lambda: d.run(*patch).returncode == UNPROTECTED, 30, b.services[-1].log.read_text)
         await_sound(CONTENT, tmp_path / "heard" / "amp-2.wav")
         await_more_sound(CONTENT, tmp_path / "heard" / "amp-2.wav")
-        assert machines != OVERLAYS or c.trunks_that_get("239.2.") == {"trunk2002"}
         assert_unbroken(read_so_far(tmp_path / "heard" / "amp-2.wav"), noise, 0.1, but_for_silence=True)
 
 
-@pytest.mark.parametrize("machines", [MACHINES, OVERLAYS], ids=["trunks", "overlays"])
-def test_systemd_accepts_the_units_and_only_controllers_get_the_shows_key(tmp_path, machines):
+def test_systemd_accepts_the_units_and_only_controllers_get_the_shows_key(tmp_path):
     write_noise(tmp_path / "music.wav")
-    deployed(tmp_path, as_file(SHOW, tmp_path / "show.toml"), machines)
+    deployed(tmp_path, as_file(SHOW, tmp_path / "show.toml"), MACHINES)
     out = tmp_path / "out"
     assert {file.parts[-4] for file in out.glob("*/etc/corvane/show.key")} == {"a", "b"}
     assert {file.parts[-4] for file in out.glob("*/etc/corvane/music.wav")} == {"a", "b", "c"}
     assert {file.parts[-4] for file in out.glob("*/etc/corvane/machine.key")} == {"a", "b", "c"}
     assert list(out.rglob("authority.key")) == [out / "authority.key"]
     assert {file.stat().st_mode & 0o777 for name in ("*.key", "tokens", "nodes/*", "switches/*") for file in out.rglob(name)} == {0o600}
-    assert subprocess.run(["shellcheck", *out.glob("c/etc/corvane/network"), out / "c/etc/corvane/etcd"]).returncode == 0
+    assert subprocess.run(["shellcheck", out / "c/etc/corvane/etcd"]).returncode == 0
 
-    switch = [("d", "corvane-switch@red.service")] * (machines == MACHINES)
+    switch = [("d", "corvane-switch@red.service")]
     devices = [("c", "corvane-device@amp-1.service"), ("d", "corvane-device@amp-2.service")]
     for machine, unit in (*devices, ("a", "corvane-controller@control-1.service"), *switch):
         units = out / machine / "etc" / "systemd" / "system"
@@ -64,8 +60,7 @@ def test_systemd_accepts_the_units_and_only_controllers_get_the_shows_key(tmp_pa
         loaded = subprocess.run([*environment, "systemd-analyze", "verify", "--man=no", unit], capture_output=True, text=True)
         assert "Unknown key" not in loaded.stderr
         assert f"StateDirectory: {unit.removesuffix('.service').replace('@', '-')}\n" in loaded.stdout, loaded.stderr
-        assert ("NetworkNamespacePath: /run/netns/corvane-amp-1" in loaded.stdout) == (machine == "c" and machines == OVERLAYS)
-        assert ("Group: corvane_ports\n" in loaded.stdout) == (machines == MACHINES)
+        assert "Group: corvane_ports\n" in loaded.stdout
         # Only c has more nodes than cores, which in real time would starve its network.
         policy, priority = ("other", 0) if machine == "c" else ("fifo", 60 if "switch" in unit else 50)
         assert f"CPUSchedulingPolicy: {policy}\n" in loaded.stdout and f"CPUSchedulingPriority: {priority}\n" in loaded.stdout
@@ -262,11 +257,11 @@ def test_a_wav_inside_the_deployment_is_not_deleted_by_the_next(tmp_path):
     assert list((tmp_path / "out" / "a").rglob("*.wav"))
 
 
-def test_racks_on_real_networks_get_their_own_interfaces_and_no_overlay(tmp_path):
+def test_racks_on_real_networks_get_their_own_interfaces_and_no_switch(tmp_path):
     write_noise(tmp_path / "music.wav")
     racks = 'machine = [{ name = "{gm,control-1,control-2,box,amp-1,amp-2}", red = "eth0", blue = "eth1", card = "hw:0" }]'
     deployed(tmp_path, as_file(SHOW, tmp_path / "show.toml"), racks)
-    assert not list((tmp_path / "out").rglob("*network*"))
+    assert not list((tmp_path / "out").rglob("*switch*"))
     assert 'blue = "eth1"\ncard = "hw:0"\nred = "eth0"' in (tmp_path / "out/amp-2/etc/corvane/nodes/amp-2.toml").read_text()
 
 

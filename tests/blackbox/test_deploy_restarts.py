@@ -1,10 +1,11 @@
 """Deployed machines that come back, some with less than they had."""
 
 import json
+import re
 import shutil
 
 import pytest
-from deployment import MACHINES, OVERLAYS, SHOW, await_members, certificate_in, crew_command, deployed, servers_in, status_of
+from deployment import MACHINES, SHOW, Server, await_members, certificate_in, crew_command, deployed, servers_in, status_of
 from namespaces import open_hall
 from pace import CONTENT
 from product import CORVANE, as_file
@@ -23,16 +24,13 @@ def replace_disk(server):
 
 
 @pytest.fixture
-def servers(tmp_path, request):
+def servers(tmp_path):
     write_noise(tmp_path / "music.wav")
-    index = deployed(tmp_path, as_file(SHOW, tmp_path / "show.toml"), getattr(request, "param", MACHINES))
+    index = deployed(tmp_path, as_file(SHOW, tmp_path / "show.toml"), MACHINES)
     with open_hall(tmp_path, own_mounts=True) as hall:
         installed = [server.install() for server in servers_in(hall, index)]
         await_members(*installed[:3])
         yield installed
-
-
-on_overlays = pytest.mark.parametrize("servers", [OVERLAYS], ids=["overlays"], indirect=True)
 
 
 def test_an_empty_member_of_etcd_makes_no_quorum_with_a_stale_one(servers, tmp_path):
@@ -84,23 +82,76 @@ def test_a_member_of_etcd_that_joins_and_then_does_not_start_leaves_the_survivor
     await_members(a, b, c)
 
 
-@on_overlays
-def test_overlaid_nodes_speak_igmpv3_whatever_their_machine_is_set_to(servers):
-    """The overlays' bridges pass on only those reports, and a new namespace inherits the machine's setting."""
-    for setting in "all", "default":
-        inside = ("nsenter", f"--net=/run/netns/{servers[3].nodes[0]['namespace']}")
-        assert servers[3].must(*inside, "cat", f"/proc/sys/net/ipv4/conf/{setting}/force_igmp_version") == "3\n"
+def stop_member(server):
+    server.services[0].process.kill()
+    CONTENT.wait_for(lambda: ":8479" not in server.must("ss", "-Hltn"), 30)
 
 
-@on_overlays
-def test_a_nodes_hardware_addresses_outlast_a_restart_of_its_overlays(servers):
-    def addresses(server):
-        server.must(server.etc / "network", "up")
-        listed = (server.must("nsenter", f"--net=/run/netns/{node['namespace']}", "ip", "-j", "link", "show", "type", "veth") for node in server.nodes)
-        return [link["address"] for links in listed for link in json.loads(links)]
+@pytest.mark.parametrize("hosts", [(1, 2, 13), (11, 12, 3), (11, 12, 13), (2, 3, 1)], ids=["one", "two", "all", "exchanged"])
+def test_members_of_etcd_that_have_moved_keep_what_the_first_of_them_missed(servers, tmp_path, hosts):
+    a, b, c, d = servers
+    stop_member(a)
+    await_success(d, "output", "mute", "amp-2", "--id", "last-night")
+    machines = re.sub(r"10\.9\.0\.([123])", lambda old: f"10.9.0.{hosts[int(old[1]) - 1]}", MACHINES)
+    for server in servers:
+        server.power_off()
+    for server, entry in zip(servers, deployed(tmp_path, tmp_path / "show.toml", machines)["machines"]):
+        server.move_to(entry["host"])
+    for server in servers:
+        server.must("ip", "neighbour", "flush", "all")
+        server.install()
+    await_members(a, b, c)
+    stop_member(b)
+    assert "last-night" in logged(d)
 
-    first = addresses(servers[2])
-    assert addresses(servers[2]) == first and len(set(first)) == 6
+
+def test_a_machine_that_replaces_a_member_of_etcd_gets_its_vote_and_keeps_it(servers, tmp_path):
+    a, b, c, d = servers
+    await_success(d, "output", "mute", "amp-2", "--id", "last-night")
+    c.power_off()
+    shutil.rmtree(tmp_path / "etcd-c")
+    index = deployed(tmp_path, tmp_path / "show.toml", MACHINES.replace('"c", host = "10.9.0.3"', '"e", host = "10.9.0.5"'))
+    e = Server(a.hall, index["machines"][2]).install()
+    await_members(a, b, e)
+    c.serve("etcd-c", "unshare", "--pid", "--kill-child", c.etc / "etcd").await_line("waits for the other two")
+    CONTENT.sleep(3)
+    stop_member(b)
+    await_members(a, e)
+    assert "last-night" in logged(d) and not (tmp_path / "etcd-c/member").exists()
+
+
+def test_a_member_of_etcd_that_returns_on_an_old_disk_catches_up(servers, tmp_path):
+    a, b, c, d = servers
+    c.power_off()
+    shutil.copytree(tmp_path / "etcd-c", tmp_path / "old")
+    await_success(d, "log")
+    c.install()
+    await_members(a, b, c)
+    await_success(d, "output", "mute", "amp-2", "--id", "last-night")
+    await_members(c)
+    c.power_off()
+    shutil.rmtree(tmp_path / "etcd-c")
+    (tmp_path / "old").rename(tmp_path / "etcd-c")
+    c.install()
+    await_members(a, b, c)
+    CONTENT.wait_for(lambda: "isLearner" not in d.must("curl", "-q", "--noproxy", "*", "-sk", "--http1.1", *certificate_in(
+        tmp_path / "out/a/etc/corvane"), "https://10.9.0.1:8478/members"), 30)
+    stop_member(b)
+    assert "last-night" in logged(d)
+
+
+def test_members_of_etcd_start_at_floating_addresses(tmp_path):
+    write_noise(tmp_path / "music.wav")
+    index = deployed(tmp_path, as_file(SHOW, tmp_path / "show.toml"), MACHINES.replace("10.9.0.", "203.0.113."))
+    with open_hall(tmp_path, own_mounts=True) as hall:
+        members = servers_in(hall, index)[:3]
+        for number, server in enumerate(members, 1):
+            server.ip("address flush dev eth0", f"address add 10.9.0.{number}/24 dev eth0", "route add default dev eth0")
+            server.must("/usr/sbin/nft", "add table ip cloud; add chain ip cloud out { type nat hook output priority -100; }",
+                        *(f"; add rule ip cloud out ip daddr 203.0.113.{n} dnat to 10.9.0.{n}" for n in (1, 2, 3)))
+            server.nodes = []
+            server.install()
+        await_members(*members)
 
 
 def test_a_standby_keeps_a_changed_key_when_its_folder_is_copied_again(servers, tmp_path):

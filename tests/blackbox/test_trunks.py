@@ -11,7 +11,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from deployment import MACHINES, OVERLAYS, SHOW, crew_command, deploy, deployed, servers_in
+from deployment import MACHINES, SHOW, crew_command, deploy, deployed, servers_in
 from namespaces import LEGS, open_hall
 from pace import CONTENT, at_real_limits
 from product import CORVANE, REPOSITORY, as_file, corvane
@@ -343,15 +343,19 @@ def test_a_change_of_keys_reaches_the_switches_and_waits_for_one_that_is_off(tmp
 
 
 def test_a_plant_that_was_deployed_on_overlays_keeps_its_keys_disks_and_store(tmp_path, show):
+    """Its nodes ran under the same names, with the same state folders. Only its deployment's folder was different."""
     with open_hall(tmp_path, own_mounts=True) as hall:
-        servers = [server.install() for server in servers_in(hall, deployed(tmp_path, show, OVERLAYS))]
+        servers = [server.install() for server in servers_in(hall, deployed(tmp_path, show, MACHINES))]
         await_success(servers[3], "route", "add", "music", "amp-2", "--id", "on-overlays")
         keys = (tmp_path / "out/show.key").read_text()
-        assert "restart corvane.target on all together" in deploy(tmp_path, show, MACHINES).stdout
-        for server, entry in zip(servers, json.loads((tmp_path / "out/deployment.json").read_text())["machines"]):
+        shutil.copy(REPOSITORY / "tests/samples/deployment-on-overlays.json", tmp_path / "out/deployment.json")
+        for server in servers:
             server.power_off()
-            server.must(server.etc / "network", "down")
-            server.nodes = entry["nodes"]
+            etc = tmp_path / "out" / server.name / "etc"
+            shutil.rmtree(etc / "corvane/switches")
+            for file in "corvane/network", "systemd/system/corvane_network.service":
+                (etc / file).touch()
+        assert "Stop corvane.target on all of them" in deploy(tmp_path, show, MACHINES).stdout
         (tmp_path / "heard/amp-2.wav").unlink(missing_ok=True)
         for server in servers:
             server.install()
@@ -403,7 +407,7 @@ def test_options_reach_the_nodes_that_they_name(tmp_path, show):
     (MACHINES + '[options.amp-1]\nlanes = 1\n[options."amp-*"]\nlanes = 2', "keep one"),
     (MACHINES + "options = 1", "write options as"),
     (MACHINES.replace('name = "b",', 'name = "b", remote = true,'), "remote machines come last"),
-    (OVERLAYS.replace('name = "d",', 'name = "d", remote = true,'), "needs trunks"),
+    (MACHINES.replace("cores", 'red = "r", blue = "b", cores').replace('name = "d",', 'name = "d", remote = true,'), "needs trunks"),
     (MACHINES.replace('"control-2"', '"gm"').replace('"gm", ', "").replace('["amp-2"]', '["control-2"], remote = true'), "could not reach control-2"),
 ], ids=lambda it: it if len(it) < 40 else "")
 def test_a_mistake_is_named_and_nothing_is_written(tmp_path, show, machines, complaint):

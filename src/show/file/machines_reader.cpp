@@ -50,7 +50,6 @@ void add(const Machine& machine, const Table& block, Machines& machines) {
 Machines read_machines(Table& top) {
   Machines machines;
   top.read("mtu", machines.mtu, 576, 65'535);
-  top.read("overlays", machines.has_overlays);
   top.find("options");
   top.read("wait", machines.wait, 0s, 24h);
   for (Table& block : top.blocks("machine")) {
