@@ -741,6 +741,7 @@ components:
         text: &toml { type: string, description: "The file's content. The controller opens no file that it names: see api.md" }
         file: &file { type: string, description: "The file's name, for error messages" }
         folder: &folder { type: string, description: "Where the client read the file. A sender looks there for a WAV that is not beside its own show file" }
+        other_wavs: &other_wavs { type: array, items: { type: string }, description: "Each `wav` that is to come from `folder`, though the running show has a file of that name elsewhere" }
         latency: &latency { type: string, description: "As --latency-ms, for this plant's kind of run; such as 300ms" }
     Apply:
       type: object
@@ -753,6 +754,7 @@ components:
         text: *toml
         file: *file
         folder: *folder
+        other_wavs: *other_wavs
         latency: *latency
         may_remove: { type: array, items: *text, description: "The streams and receivers whose routes it may remove, in scenes too; or *" }
         switched_off: { type: array, items: *text, description: "Receivers that are off, and need not be heard for a change of latency or of the clocks' settings, nor save the apply; or *" }

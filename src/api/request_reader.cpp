@@ -127,7 +127,8 @@ show::Show read_show(Object& object, const show::Show& running) {
   const std::string file = object.text("file").value_or("show.toml").substr(0, control::kLongestName);
   show::LoadOptions options{.wall_clock_rehearsal = running.is_wall_clock_rehearsal,
                             .sent_to = &running,
-                            .sent_from = object.text("folder").value_or("")};
+                            .sent_from = object.text("folder").value_or(""),
+                            .other_wavs = object.names("other_wavs")};
   if (const std::optional<std::string> latency = object.text("latency")) {
     options.latency = show::parse_duration(*latency);
     if (!options.latency || *options.latency < 0s || *options.latency > media::kLongestLatency)

@@ -6,6 +6,7 @@
 
 #include "api/sides.hpp"
 #include "cli/controller_client.hpp"
+#include "cli/other_wavs.hpp"
 #include "cli/patch_files.hpp"
 #include "cli/show_options.hpp"
 #include "cli/table.hpp"
@@ -33,10 +34,13 @@ struct Arguments {
     // Only the controller knows whether the option is to replace `latency` or `rehearsal_latency`.
     show::LoadOptions for_apply = reading;
     for_apply.is_for_apply = true;
-    std::optional<Result<std::string>> running;
+    std::optional<std::string> running;
+    const auto plants_export = [&]() -> const std::string& {
+      if (!running) running = client.fetch_for_change("/api/v1/export?unconfirmed=true").value_or("");
+      return *running;
+    };
     for_apply.plant_has_wav = [&](const std::filesystem::path& wav) {
-      if (!running) running = client.fetch_for_change("/api/v1/export?unconfirmed=true");
-      return *running && (*running)->find(show::wav_line(wav)) != std::string::npos;
+      return plants_export().find(show::wav_line(wav)) != std::string::npos;
     };
     show::LoadOptions as_written = for_apply;
     as_written.latency.reset();
@@ -46,10 +50,12 @@ struct Arguments {
     return std::move(loaded).map([&](show::Show show) {
       const std::filesystem::path path = std::filesystem::absolute(file);
       Json body{{"file", path.filename().string()}};
-      for (show::Stream& stream : show.streams) {
-        stream.wav = stream.wav_name;
-        if (!stream.wav.empty()) body["folder"] = path.parent_path().string();
+      if (!std::ranges::all_of(show.streams, [](const show::Stream& it) { return it.wav.empty(); })) {
+        body["folder"] = path.parent_path().string();
+        const auto health = [&] { return client.fetch("/api/v1/health").value_or(""); };
+        if (const auto others = other_wavs(show, plants_export(), health); !others.empty()) body["other_wavs"] = others;
       }
+      for (show::Stream& stream : show.streams) stream.wav = stream.wav_name;
       body["text"] = show::to_toml_for_apply(show);
       if (reading.latency) body["latency"] = show::format_duration(*reading.latency);
       return body;

@@ -128,7 +128,10 @@ void list_node(Listing& out, const Show& show, NodeId id, bool names_voters) {
   out.put_identity(node.name, node.was, out.is_export() || node.has_written_id ? node.uid : 0, node.birth);
   if (!node.box.empty()) out.put("box", node.box);
   const bool is_box = node.role != Role::network_switch && node.role != Role::wall_socket;
-  if (is_box && node.box.empty() && !node.earlier_names.empty()) out.put_names("earlier_names", node.earlier_names);
+  // A file whose `box` is among them would take the place back from any later spare.
+  std::vector<std::string> earlier_names = node.earlier_names;
+  std::erase(earlier_names, node.box);
+  if (is_box && !earlier_names.empty()) out.put_names("earlier_names", earlier_names);
   if (is_box && !node.box_names.empty()) out.put_names("box_names", node.box_names);
   if (node.keeper_in_file) out.put("keeper", *node.keeper_in_file);
   if (node.role == Role::device) out.put("kind", word_for(node.kind, kKindWords));

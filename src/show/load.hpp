@@ -37,6 +37,8 @@ struct LoadOptions {
   /// The running show, if the text has come to its controller from a client. No file that the text names is opened.
   const Show* sent_to = nullptr;
   std::filesystem::path sent_from{};  ///< the folder in which that client read the text, if it says
+  /// The WAV files in that folder which are not those that the running show has under their names.
+  std::vector<std::string> other_wavs{};
 };
 
 Result<Show> load_show(const std::filesystem::path& file, const LoadOptions& options = {});

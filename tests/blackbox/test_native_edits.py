@@ -91,6 +91,36 @@ def test_a_sender_that_lacks_a_file_starts_raises_an_alarm_and_sends_the_file_on
     plant.await_noise(amp, "amp", jingle, slice(2, 4))
 
 
+@pytest.mark.parametrize("verb", ["apply", "reset"])
+def test_a_sender_with_no_show_file_follows_its_wav_to_another_folder_unless_that_has_a_copy(hall, verb):
+    route = '{ stream = "music", to = "amp" }'
+    plant = EditedPlant(hall, MUSIC, route)
+    plant.start_controller()
+    command = (CORVANE, "device", "box", "--red", "red", "--blue", "blue", "--disk", hall.folder / "box.disk")
+    box, amp = plant.machines["box"].start(*command), plant.start_device("amp")
+    plant.await_noise(amp, "amp", plant.noise)
+
+    def take(night):
+        done = plant.ask("show", verb, hall.folder / night / "show.toml", "--wait", hall.pace.limit(30))
+        assert done.returncode == 0, done.stdout + done.stderr
+        return re.search('wav = "(.*)"', plant.ask("route", "export").stdout)[1]
+
+    for night in "copy", "saturday":
+        (hall.folder / night).mkdir()
+        plant.write(f"{night}/show.toml", MUSIC, route)
+    shutil.copy(hall.folder / "music.wav", hall.folder / "copy")
+    other = write_noise(hall.folder / "saturday/music.wav")
+    assert take("copy") == str(hall.folder / "music.wav")
+    assert take("saturday") == str(hall.folder / "saturday/music.wav")
+    plant.await_noise(amp, "amp", other)
+
+    box.interrupt()
+    (hall.folder / "saturday").rename(hall.folder / "moved")
+    plant.machines["box"].start(*command).await_that(lambda: "input" in {alarm["cause"] for alarm in plant.get("health")["alarms"]})
+    assert take("moved") == str(hall.folder / "moved/music.wav")
+    plant.await_noise(amp, "amp", other)
+
+
 def test_a_box_that_its_file_no_longer_names_goes_by_its_disk(hall):
     plant = EditedPlant(hall, MUSIC, '{ stream = "music", to = "amp" }')
     plant.start_controller()

@@ -182,6 +182,18 @@ TEST(BoxNames, ARemovedBoxFillsANodeThatIsPutBackAndNoneThatIsRenamed) {
   EXPECT_EQ(filled_by(replaced, "a"), "nothing");
 }
 
+TEST(BoxNames, AnOldExportUndoesNoReplacementInAPlantThatWasRebuiltFromALaterOne) {
+  const auto replaced_by = [](const Show& show, const char* spare) {
+    return revise(show, with_spare(show, "a", spare).value()).value();
+  };
+  const auto exported = [](const Show& show) { return parse_show(to_toml(show)).value(); };
+  const Show first = replaced_by(file_with({"name = 'a'"}), "one");
+  const Show second = replaced_by(first, "two");
+  EXPECT_EQ(filled_by(revise(exported(second), exported(first)).value(), "two"), "a");
+  const Show back = replaced_by(second, "one");
+  EXPECT_EQ(filled_by(revise(replaced_by(back, "three"), exported(back)).value(), "three"), "a");
+}
+
 TEST(Keepers, AreThreeAndStayThroughAnApplyUnlessTheFileNamesOthers) {
   const Show first = file_with({"name = 'x'", "name = 'y'"});
   EXPECT_THAT(keepers_of(first), UnorderedElementsAre("gm", "desk", "x"));

@@ -153,7 +153,7 @@ Verdict check_rehearsal(const ApplyFacts& facts, const ApplyCase& asked) {
             fmt::format("in a rehearsal \"{}\" can neither gain nor lose an `sdp`; start it again from this file",
                         input.source.name));
       }
-      if (old->second.wav == input.wav || (!input.wav_name.empty() && old->second.wav_name == input.wav_name)) continue;
+      if (old->second.wav == input.wav) continue;
       return must_refuse(
           Refusal::invalid,
           fmt::format("in a rehearsal \"{}\" keeps the `wav` that it was started with; start it again from this file",

@@ -33,8 +33,7 @@ bool is_same(media::Stream one, const media::Stream& other) {
 
 bool sounds_the_same(const NodeSettings& one, const NodeSettings& other) {
   const auto is_same_input = [](const Input& earlier, const Input& later) {
-    return is_same(earlier.source.stream, later.source.stream) &&
-           (earlier.wav == later.wav || (!later.wav_name.empty() && earlier.wav_name == later.wav_name));
+    return is_same(earlier.source.stream, later.source.stream) && earlier.wav == later.wav;
   };
   return one.own_latency.value.value_or(one.latency) == other.own_latency.value.value_or(other.latency) &&
          one.mute_when_unlocked == other.mute_when_unlocked &&

@@ -15,6 +15,7 @@ namespace corvane::show::file {
 struct Draft {
   Show show;
   const Show* sent_to = nullptr;  ///< see LoadOptions
+  std::vector<std::string> other_wavs;
   bool wavs_may_be_missing = false;
   std::function<bool(const std::filesystem::path&)> plant_has_wav;
   bool is_for_apply = false;

@@ -204,6 +204,7 @@ Show read_show(Table& top, const LoadOptions& options) {
   top.finish();  // before the parts, so that a mistyped heading is not reported as the names that it left undefined
 
   draft.sent_to = options.sent_to;
+  draft.other_wavs = options.other_wavs;
   draft.wavs_may_be_missing = options.wavs_may_be_missing;
   draft.plant_has_wav = options.plant_has_wav;
   draft.folder =

@@ -58,11 +58,13 @@ void recognise_wav(Table& block, const Value& wav, const Draft& draft, Stream& s
       std::ranges::find_if(running.streams, [&](const Stream& it) { return is_itself(it) && plays(it, name); });
   if (known == running.streams.end()) {
     known = std::ranges::find_if(running.streams, [&](const Stream& it) {
+      // A client that has read the file itself can compare it only with those that still play.
+      if (it.removed && !draft.folder.empty() && name.is_relative()) return false;
       return plays(it, name) && (!it.wav_name.empty() || it.wav == name || it.name == stream.was);
     });
   }
   stream.wav = (draft.folder / name).lexically_normal();
-  if (known != running.streams.end()) {
+  if (known != running.streams.end() && std::ranges::count(draft.other_wavs, stream.wav_name) == 0) {
     stream.wav = known->wav;
     if (name.is_absolute()) stream.wav_name = known->wav_name;
   }
