@@ -93,18 +93,19 @@ void Repacketiser::note_unsound(Leg leg, Bytes packet) {
 }
 
 std::span<const Repacketiser::Whole> Repacketiser::take(Leg leg, Bytes packet, ShowTime arrival, Duration shift) {
-  const wire::RtpPacket rtp = *wire::parse_rtp(packet);
+  wire::RtpPacket rtp = *wire::parse_rtp(packet);
   if (shift_ != shift) change_shift(shift);
   arrival_ = arrival - shift;
   completed_.clear();
   if (!is_in_sequence(leg, rtp.header)) return {};
+  if (!raster_ && !dialect_.clock_offset && !mend_timestamp(leg, rtp)) return {};
   if (raster_ ? pictures_[leg].bears_out(rtp) : bears_out(leg, rtp)) cut(leg, rtp.header, rtp.payload, arrival_);
   return completed_;
 }
 
 std::optional<Repacketiser::Terms> Repacketiser::terms() const {
   const std::optional<ForeignClock::Steady> clock = clock_.steady();
-  if (raster_ || !clock || !shift_) return std::nullopt;
+  if (raster_ || !clock || !shift_ || !numbering_.is_exact()) return std::nullopt;
   Terms terms{*clock, *shift_, resume_from_};
   for (const Leg leg : kLegs) {
     const FormatProof& proof = proofs_[leg];
@@ -226,6 +227,18 @@ void Repacketiser::release_passed_over(const wire::RtpHeader& next) {
     cut(each.leg, *proof.last, Bytes(proof.held).first(proof.last_size), proof.held_since);
     return true;
   });
+}
+
+// A sender that rounds its timestamps has its packets laid end to end, as a feed's are. One on show time must not, or
+// receivers that first heard it at different packets would play apart. False if the packet must be a gap, since its
+// successor came first and was placed too early.
+bool Repacketiser::mend_timestamp(Leg leg, wire::RtpPacket& rtp) {
+  wire::RtpHeader& header = rtp.header;
+  const auto [place, spoilt] = numbering_.judge(
+      leg, {{{}, header.ssrc}, header.sequence, header.timestamp, rtp.payload.size() / their_unit_bytes_});
+  if (numbering_.is_exact()) return true;
+  header.timestamp = place.value_or(numbering_.likely_place(header.timestamp));
+  return !place || spoilt.frames == 0 || spoilt.first == *place;
 }
 
 bool Repacketiser::bears_out(Leg leg, const wire::RtpPacket& rtp) {

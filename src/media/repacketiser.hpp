@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "media/feed_numbering.hpp"
 #include "media/foreign_clock.hpp"
 #include "media/picture_proof.hpp"
 #include "media/raster.hpp"
@@ -131,6 +132,7 @@ class Repacketiser {
   bool follows(const FormatProof& proof, const wire::RtpHeader& next) const;
   void release_if_followed(Leg leg, const wire::RtpHeader& next);
   void release_passed_over(const wire::RtpHeader& next);
+  bool mend_timestamp(Leg leg, wire::RtpPacket& rtp);
   bool bears_out(Leg leg, const wire::RtpPacket& rtp);
   void cut(Leg leg, const wire::RtpHeader& header, Bytes payload, ShowTime arrived);
   void slip(const wire::RtpHeader& header);
@@ -157,6 +159,7 @@ class Repacketiser {
   PacketNumber resume_from_ = 0;  ///< after a slip
   PerLeg<PictureProof> pictures_;
   std::vector<Frame> frames_;
+  FeedNumbering numbering_;  ///< of a sender of sound with its own clock
   PerLeg<FormatProof> proofs_;
   std::vector<PassedOver> passed_over_;
   PerLeg<std::array<std::optional<wire::RtpHeader>, kRecent>> recent_;  ///< by sequence number

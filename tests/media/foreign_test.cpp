@@ -269,6 +269,41 @@ TEST_F(ForeignSenders, ASenderThatStartsAgainFromItsFirstTimestampIsPlayed) {
   EXPECT_GE(heard().size(), (1790 - 2 * kTimedMs) * 48);
 }
 
+/// As ffmpeg with a Matroska file: blocks of 1,024 samples in five packets, stamped to the millisecond.
+class RoundedTimestamps : public Foreign {
+ protected:
+  void send_with_loss(PerLeg<double> loss) {
+    play({96, 24});
+    bench.receiver.set_latency(200ms, {}, 2);
+    Random random(1);
+    std::uint16_t sequence = 0;
+    for (int block = 0; block < 200 * 1024; block += 1024) {
+      const auto error = static_cast<std::uint32_t>((block + 24) / 48 * 48 - block);
+      for (int first = block; first < block + 1024; first += 243) {
+        std::vector<std::uint8_t> bytes = packet(first, std::min(243, block + 1024 - first), kOffset + error);
+        store_be(&bytes[2], ++sequence);
+        for (const Leg leg : kLegs) {
+          if (block < 48'000 || !random.chance(loss[leg]))
+            bench.deliver(captured(block + 1024) + (leg == Leg::red ? 0us : 500us), leg, stream, bytes);
+        }
+      }
+    }
+    bench.run_until(captured(200 * 1024) + 400ms);
+  }
+};
+
+TEST_F(RoundedTimestamps, OfASenderWithItsOwnClockPlayEverySampleOnce) {
+  send_with_loss({});
+  EXPECT_EQ(breaks(), 0);
+  EXPECT_GT(heard().size(), 150 * 1024);
+}
+
+TEST_F(RoundedTimestamps, HaveEachBreakReportedWhenPacketsAreLost) {
+  send_with_loss({0.05, 0.05});
+  EXPECT_LT(breaks(), 30);
+  EXPECT_GT(heard().size(), 140 * 1024);
+}
+
 TEST_F(Foreign, PicturesThatEachLegNumbersInItsOwnWayAreTakenFromBoth) {
   play({96, 10, kOffset}, VideoFormat{.width = 128, .height = 4});
   for (int n = 0; n < 4 * 100; ++n) {
