@@ -156,7 +156,9 @@ struct Sink {
 
   GstFlowReturn send_when_due(const Piece& piece) {
     int result = CORVANE_NOT_YET;
-    for (int tries = 0; result == CORVANE_NOT_YET && tries < 1000; ++tries) {
+    // Sound that waits for slow pictures is ahead of its time by as much.
+    const auto most_tries = [this] { return 1000 + wait_for_grid * 1000 / CORVANE_SAMPLE_RATE; };
+    for (int tries = 0; result == CORVANE_NOT_YET && tries < most_tries(); ++tries) {
       if (tries > 0) g_usleep(1000);
       const GstFlowReturn flow = is_interrupted ? gst_base_sink_wait_preroll(base) : GST_FLOW_OK;
       if (flow != GST_FLOW_OK) return flow;

@@ -6,6 +6,7 @@
 
 #include "base/log.hpp"
 #include "launch/node_command.hpp"
+#include "library/cable_signal.hpp"
 #include "media/cadence.hpp"
 #include "native/program_ports.hpp"
 
@@ -21,6 +22,8 @@ struct corvane_device {  // NOLINT(readability-identifier-naming): a name in C
   std::promise<std::string> start;  ///< why it could not, or nothing
   std::once_flag start_told;
   std::atomic<bool> has_stopped = false;
+  corvane::library::CableSignal cable_signal;
+  std::atomic<bool> accepts_cables = false;
   std::jthread thread;
 };
 
@@ -32,8 +35,10 @@ std::string run_device(corvane_device& device, std::vector<std::string> words, c
     if (options.card.has_sound() || options.record)
       return corvane::Result<>(corvane::fail("a program is its own sound card; leave out --card, --jack and --record"));
     options.program = &device.ports;
+    options.accepts_cables = &device.accepts_cables;
     return corvane::native::run_node(boot, options, [&] {
       std::call_once(device.start_told, [&] { device.start.set_value(""); });
+      if (device.cable_signal.has_come()) device.accepts_cables = true;
       return closing.stop_requested();
     });
   };

@@ -1,6 +1,7 @@
 /* Stands in for libcorvane under the GStreamer plug-in, with a mono stream and a `view`.
  * Its show time goes back by STEP samples at the tenth buffer.
  * With RENUMBER set, its stream gets a new number then, and that many channels.
+ * With SLOW set, the next picture is always 0.9 s away.
  * With ONCE set, an output gives each sample once, and its value is its time.
  * It prints the first frame, the length and the first value of each buffer. */
 #include <corvane.h>
@@ -19,6 +20,7 @@ corvane_device* corvane_open(const char* const* arguments, char* error, size_t s
 void corvane_close(corvane_device* device) { free(device); }
 int64_t corvane_time_jumps(const corvane_device* device) { return buffers >= 10 ? -(int64_t)(STEP) : 0; }
 int64_t corvane_next_picture(const corvane_device* device, int stream, int64_t from) {
+  if (stream >= 0 && getenv("SLOW")) return from + RATE * 9 / 10;
   return stream >= 0 && getenv("GRID") ? (from + 959) / 960 * 960 : CORVANE_INVALID;
 }
 

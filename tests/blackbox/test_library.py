@@ -6,6 +6,7 @@ import shlex
 import shutil
 import struct
 import subprocess
+import sys
 from pathlib import Path
 
 import numpy as np
@@ -176,6 +177,28 @@ def test_a_device_that_cannot_start_is_not_opened_though_it_has_a_show(tmp_path)
     assert b"none0" in error.value
 
 
+HOST = """
+import ctypes, os, signal, sys, time
+library = ctypes.CDLL(sys.argv[1])
+library.corvane_open.restype = ctypes.c_void_p
+words = [it.encode() for it in sys.argv[3:]]
+if sys.argv[2] == "own":
+    signal.signal(signal.SIGUSR1, lambda *_: print("its own handler", flush=True))
+assert library.corvane_open((ctypes.c_char_p * (len(words) + 1))(*words, None), None, ctypes.c_size_t(0))
+os.kill(os.getpid(), signal.SIGUSR1)
+time.sleep(3600)
+"""
+
+
+@pytest.mark.parametrize("handler, line", [("none", "it accepts its cables"), ("own", "its own handler")])
+def test_the_signal_that_accepts_cables_does_not_end_a_program_nor_replace_its_handler(tmp_path, handler, line):
+    show = as_file(SHOW, tmp_path / "show.toml")
+    with open_hall(tmp_path) as hall:
+        machines, _ = start_plant(hall, show)
+        program = machines["amp"].start(sys.executable, "-c", HOST, BUILD / "libcorvane.so", handler, *shlex.split(arguments("amp", show)))
+        program.await_line(line)
+
+
 def on_a_stepping_device(folder, step, pipeline, launch=("gst-launch-1.0", "-q")):
     """The first frame, the length and the first value of each buffer that the device was given, or gave."""
     source = Path(__file__).with_name("stepping_device.c")
@@ -223,6 +246,12 @@ def test_a_narrow_camera_gets_borders_and_is_not_stretched(tmp_path):
     camera = "videotestsrc num-buffers=1 pattern=white ! video/x-raw,format=I420,width=640,height=480,pixel-aspect-ratio=1/1"
     _, _, corners = on_a_stepping_device(tmp_path, 0, camera + " ! videoconvert ! videoscale ! corvanevideosink stream=view device=d")
     assert corners.tolist() == [64]
+
+
+def test_sound_waits_for_pictures_that_are_a_second_apart(tmp_path):
+    pipeline = "videotestsrc num-buffers=1 ! corvanevideosink stream=view device=d audiotestsrc num-buffers=3 ! corvaneaudiosink stream=s device=d"
+    _, lengths, _ = on_a_stepping_device(tmp_path, 0, pipeline, ("SLOW=1", "gst-launch-1.0", "-q"))
+    assert lengths.tolist().count(1024) == 3
 
 
 def build_player(folder):
