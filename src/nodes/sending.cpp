@@ -2,14 +2,14 @@
 
 namespace corvane::nodes {
 
-bool SendBatch::send(const Sending& sending, media::PacketNumber packet, const media::Renumbering& renumbering,
-                     media::Meter* meter) {
+bool SendBatch::send(const Sending& sending, const media::SenderInfo& info, media::PacketNumber packet,
+                     const media::Renumbering& renumbering, media::Meter* meter) {
   const media::Sender& sender = sending.sender;
   if (!captured_.empty() && senders_[captured_.size() - 1] != &sending &&
       senders_[0]->sender.tag_keys() != sender.tag_keys())
     pass_on();
   const MutableBytes buffer = buffers_[captured_.size()];
-  const media::Packetiser::Blank blank = sender.packetiser().begin(packet, buffer, renumbering, sender.info());
+  const media::Packetiser::Blank blank = sender.packetiser().begin(packet, buffer, renumbering, info);
   if (sending.feed && !sending.feed->read(lane_, sender.packetiser().cadence().stamp(packet), blank.content))
     return false;
   // The converters record the capture of a feed too.

@@ -51,7 +51,11 @@ class SendBatch {
   /// Captures a packet, which leaves on both legs by the next flush(). False if it could not be captured. `sending`
   /// must last until then.
   bool send(const Sending& sending, media::PacketNumber packet, const media::Renumbering& renumbering,
-            media::Meter* meter = nullptr);
+            media::Meter* meter = nullptr) {
+    return send(sending, sending.sender.info(), packet, renumbering, meter);
+  }
+  bool send(const Sending& sending, const media::SenderInfo& info, media::PacketNumber packet,
+            const media::Renumbering& renumbering, media::Meter* meter = nullptr);
 
   /// `packet` has been sent or left out. `progress` may be null, and must last until flush().
   void add(const SendProgress& progress, media::PacketNumber packet) {

@@ -86,8 +86,11 @@ void StandbyEngine::send_overdue(const Stream& stream, ShowTime now) {
   if (packet == 0 || cadence.send_time(packet) > overdue) return;
   if (!platform_.converters().has_source(sender.stream())) return;
   renumbering.was_at_start = false;
+  media::SenderInfo info = sender.info();
+  info.missing_channels = platform_.converters().missing_channels(sender.stream());
   if (const media::PacketNumber in_time = sender.first_in_time(packet, now); in_time > packet) {
-    if (const auto first = sender.goes_first(packet, in_time, now)) batch_.send(stream.sending, *first, renumbering);
+    if (const auto first = sender.goes_first(packet, in_time, now))
+      batch_.send(stream.sending, info, *first, renumbering);
     packet = in_time;
     stream.progress->skipped_until.raise_to(packet);
   }
@@ -95,7 +98,7 @@ void StandbyEngine::send_overdue(const Stream& stream, ShowTime now) {
                                   cadence.send_time(packet) + 2 * std::max<Duration>(interval(), 1ms));
   media::Meter* meter = modes_.meters_inputs.get() ? stream.meter.get() : nullptr;
   while (cadence.send_time(packet) <= until) {
-    if (!batch_.send(stream.sending, packet, renumbering, meter) &&
+    if (!batch_.send(stream.sending, info, packet, renumbering, meter) &&
         (stream.sending.feed || !platform_.converters().has_lost_capture()))
       return;
     has_covered_ = true;

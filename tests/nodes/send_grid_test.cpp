@@ -16,7 +16,13 @@ struct Lane final : QuietPlatform, media::ReceiverActions {
   bool play(const media::Block& /*block*/) override { return true; }
   void join(const media::Stream& /*stream*/) override {}
   void leave(const media::Stream& /*stream*/) override {}
+  std::uint64_t missing_channels(const media::Stream& /*stream*/) const override { return lacks; }
+  void send(Leg /*leg*/, const wire::Datagram& datagram) override {
+    said_to_lack = media::missing_channels_in(datagram.payload, said_to_lack);
+  }
 
+  std::uint64_t lacks = 0;
+  std::uint64_t said_to_lack = 0;
   LocalTime now = kNoon;
   int sent = 0;
   Duration longest_wait{};
@@ -74,6 +80,14 @@ TEST(ASmallPicture, WaitsForNothingAtAShortLatency) {
   camera.run_until(kNoon + 100ms);
   EXPECT_GE(camera.first.sent, 90);
   EXPECT_LT(camera.first.longest_wait, 1us);
+}
+
+TEST(TheStandby, SaysWhichChannelsHaveNoInputAsTheFirstLaneDoes) {
+  Camera rack(10ms, media::AudioFormat{8, 48});
+  rack.second.lacks = 0b101;
+  rack.run_until(kNoon + 100ms);
+  rack.take_standbys_turn(rack.first.now + 4ms);
+  EXPECT_EQ(rack.second.said_to_lack, 0b101);
 }
 
 constexpr platform::WakeGrid kGrid{8ms, kNoon + 3300us};
