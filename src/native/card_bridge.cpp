@@ -129,13 +129,9 @@ bool CardBridge::capture_whole(std::span<const std::size_t> channels, media::Sam
 }
 
 bool CardBridge::has_splice(std::span<const std::size_t> channels, media::SampleSpan span) const {
-  if (last_splice_ < span.from.n) return false;
-  const auto after_start = [&](std::size_t channel) { return filled_[channel].spliced_at - span.from.n; };
-  const auto is_near = [&](std::size_t it) { return std::abs(after_start(it)) < kLongestOverlap; };
-  const auto is_within = [&](std::size_t it) {
-    return after_start(it) >= 0 && after_start(it) < span.until - span.from;
-  };
-  return std::ranges::all_of(channels, is_near) && std::ranges::any_of(channels, is_within);
+  return last_splice_ > span.from.n && std::ranges::any_of(channels, [&](std::size_t it) {
+           return filled_[it].broken_until > span.from.n && filled_[it].broken_from < span.until.n;
+         });
 }
 
 void CardBridge::exchange(TrueTime now, Duration ahead, std::size_t frames, std::span<const float* const> in,
@@ -219,9 +215,12 @@ void CardBridge::deliver(std::size_t channel, media::SampleTime first, std::span
   if (is_afresh) filled.from = first.n;
   const std::int64_t kept = is_afresh ? 0 : std::max<std::int64_t>(overlap, 0);
   if (kept >= std::ssize(levels)) return;
-  if (std::exchange(filled.is_dropping, false) && overlap >= 0) {
-    filled.spliced_at = first.n + kept;
-    last_splice_ = std::max(last_splice_.load(), first.n + kept);
+  if (std::exchange(filled.is_dropping, false) && (overlap >= 0 || !is_afresh)) {
+    // Sound that is dropped leaves no hole to tell by, so the sample after it counts as broken.
+    const std::int64_t until = overlap < 0 ? first.n : first.n + kept + 1;
+    filled.broken_from = overlap < 0 ? first.n + overlap : until - 1;
+    filled.broken_until = until;
+    last_splice_ = std::max(last_splice_.load(), until);
   }
   inputs_.ring(channel).put(first + kept, levels.subspan(kept));
   filled.until.store(first.n + std::ssize(levels), std::memory_order_release);

@@ -80,7 +80,7 @@ class CardBridge {
   /// The same for a packet's L24 of these inputs. False, with any `content`, unless it has delivered all of that.
   bool capture_whole(std::span<const std::size_t> channels, media::SampleTime first, MutableBytes content);
 
-  /// Whether all these inputs have lately dropped sound, and one of them within `span`. That leaves no hole to tell by.
+  /// Whether the sound of any of these inputs breaks within `span`, by a jump of the card or a change of its delay.
   bool has_splice(std::span<const std::size_t> channels, media::SampleSpan span) const;
 
   /// Whether the card has yet to reach `end` on this input.
@@ -142,8 +142,9 @@ class CardBridge {
   struct Filled {
     std::atomic<std::int64_t> from = 0;
     std::atomic<std::int64_t> until = 0;
-    std::atomic<std::int64_t> spliced_at = 0;  ///< the first sample after the latest sound that was dropped
-    bool is_dropping = false;                  ///< for the card's thread
+    std::atomic<std::int64_t> broken_from = 0;  ///< where its sound last broke off
+    std::atomic<std::int64_t> broken_until = 0;
+    bool is_dropping = false;  ///< for the card's thread
   };
 
   bool has_reached(std::size_t channel, media::SampleSpan span) const {

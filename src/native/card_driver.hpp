@@ -42,6 +42,8 @@ struct WantedPorts {
   std::vector<std::optional<std::size_t>> card_inputs{};  ///< for each of `inputs` that is in use
   std::map<std::size_t, std::string> input_labels{};
   std::vector<std::string> output_labels{};
+  std::vector<std::size_t> given_up{};  ///< inputs that are to be parted from everything, for a later stream to have
+  std::uint64_t serial = 0;             ///< see InputPorts
 };
 
 /// What a driver shares with the device's lanes.

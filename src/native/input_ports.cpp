@@ -5,17 +5,24 @@
 #include <algorithm>
 
 namespace corvane::native {
+namespace {
+
+/// At least so many unused ports keep their wiring, and as many as are in use, so that the last show can come back.
+constexpr std::size_t kLeastKept = 64;
+
+}  // namespace
 
 std::vector<std::vector<std::size_t>> InputPorts::assign(std::span<const Stream> streams, bool after_file) {
   constexpr std::size_t kNone = ~std::size_t{};
   std::vector<std::vector<std::size_t>> assigned;
   for (const Stream& stream : streams) assigned.emplace_back(stream.channels, kNone);
   for (Port& port : ports_) port.in_use = false;
+  ++serial_;
 
   const auto claim = [&](auto matches) {
     for (std::size_t index = 0; index < ports_.size(); ++index) {
       Port& port = ports_[index];
-      for (std::size_t each = 0; each < streams.size() && !port.in_use; ++each) {
+      for (std::size_t each = 0; each < streams.size() && !port.in_use && !port.given_up_at; ++each) {
         const Stream& stream = streams[each];
         if (port.channel >= stream.channels || assigned[each][port.channel] != kNone || !matches(port, stream))
           continue;
@@ -31,13 +38,16 @@ std::vector<std::vector<std::size_t>> InputPorts::assign(std::span<const Stream>
   claim([](const Port& port, const Stream& stream) { return port.stream == stream.uid; });
   claim([](const Port& port, const Stream& stream) { return port.name == stream.name; });
 
-  for (std::size_t each = 0; each < streams.size(); ++each) {
+  std::size_t taken = 0;
+  for (std::size_t each = 0, last = 0; each < streams.size(); ++each) {
     for (int channel = 0; channel < streams[each].channels; ++channel) {
       if (assigned[each][channel] != kNone) continue;
-      assigned[each][channel] = ports_.size();
-      ports_.push_back({streams[each].uid, streams[each].name, channel, true});
+      assigned[each][channel] = last = take_port(last);
+      ports_[last] = {streams[each].uid, streams[each].name, channel, true};
+      ++taken;
     }
   }
+  give_up(taken);
 
   std::size_t in_order = 0;
   for (std::size_t each = 0; each < streams.size(); ++each) {
@@ -46,6 +56,38 @@ std::vector<std::vector<std::size_t>> InputPorts::assign(std::span<const Stream>
       ports_[assigned[each][channel]].card_input = channel < named.size() ? named[channel] : in_order;
   }
   return assigned;
+}
+
+std::size_t InputPorts::take_port(std::size_t from) {
+  for (std::size_t index = from; index < ports_.size(); ++index) {
+    if (ports_[index].given_up_at && *ports_[index].given_up_at <= parted_) return index;
+  }
+  ports_.emplace_back();
+  return ports_.size() - 1;
+}
+
+void InputPorts::give_up(std::size_t most) {
+  std::vector<Port*> unused;
+  std::size_t in_use = 0;
+  for (Port& port : ports_) {
+    if (port.in_use) {
+      port.last_used = serial_;
+      ++in_use;
+    } else if (!port.given_up_at) {
+      unused.push_back(&port);
+    }
+  }
+  std::ranges::stable_sort(unused, {}, &Port::last_used);
+  const std::size_t kept = std::min(unused.size(), std::max(kLeastKept, in_use));
+  for (Port* port : std::span(unused).first(std::min(unused.size() - kept, most))) port->given_up_at = serial_;
+}
+
+std::vector<std::size_t> InputPorts::given_up() const {
+  std::vector<std::size_t> ports;
+  for (std::size_t index = 0; index < ports_.size(); ++index) {
+    if (ports_[index].given_up_at) ports.push_back(index);
+  }
+  return ports;
 }
 
 std::vector<std::optional<std::size_t>> InputPorts::card_inputs() const {

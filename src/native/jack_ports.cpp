@@ -209,6 +209,13 @@ void JackPorts::read_delays() {
 }
 
 Result<> JackPorts::make_ports(const WantedPorts& wanted) {
+  for (const std::size_t input : wanted.given_up) {
+    if (input < inputs_.size() && jack_port_connected(inputs_[input]) > 0)
+      jack_port_disconnect(client_.get(), inputs_[input]);
+    input_connections_.erase(input);
+    unjoined_inputs_.erase(input);
+    joined_.erase(input);
+  }
   // Two ports may swap names, so each first gives its own up.
   for (const bool finally : {false, true}) {
     for (std::size_t input = 0; input < inputs_.size(); ++input) {

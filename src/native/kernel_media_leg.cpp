@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 
+#include "wire/rtp.hpp"
+
 namespace corvane::native {
 namespace {
 
@@ -180,8 +182,16 @@ void KernelMediaLeg::take_arrival(const Stamped& stamped, bool is_outgoing, Take
   if (is_outgoing && !wanted) return;
   if (is_outgoing) has_heard_outgoing_.store(true, std::memory_order_relaxed);
   counts().frames_in.add(1);
-  if (stamped.truncated || !wanted) return count_discard(stamped.truncated);
-  arrivals_.add(stamped.datagram, system_clock_.translate(stamped.by_kernel).value_or(TrueTime::never()));
+  if (!wanted) return count_discard(stamped.truncated);
+  const TrueTime arrived = system_clock_.translate(stamped.by_kernel).value_or(TrueTime::never());
+  if (stamped.truncated) [[unlikely]] {
+    // Its header alone is refused by the stream's routes, which can then say that something else is arriving.
+    wire::Datagram header = stamped.datagram;
+    header.payload = header.payload.first(std::min(header.payload.size(), wire::kRtpHeaderSize));
+    arrivals_.add(header, arrived);
+  } else {
+    arrivals_.add(stamped.datagram, arrived);
+  }
   if (arrivals_.size() == ArrivalBatch::kMost) arrivals_.flush(taker);
 }
 

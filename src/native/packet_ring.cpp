@@ -175,10 +175,13 @@ PacketRing::Entry PacketRing::at(std::size_t ahead) {
   // A burst is longer than any frame. This kernel has put it together, so no cable can have damaged it.
   if (segment_bytes > 0 && segment_bytes <= wire::kMaxDatagramPayload && bytes.size() == header.tp_len)
     datagram = wire::peek_udp(bytes);
-  return {{datagram.value_or(wire::Datagram{}), !datagram, {header.tp_sec, header.tp_nsec}},
+  const bool is_whole = datagram.has_value();
+  if (!is_whole && opened && opened->content == wire::Content::other_ip && wire::is_first_fragment(bytes)) [[unlikely]]
+    datagram = wire::peek_udp(bytes);
+  return {{datagram.value_or(wire::Datagram{}), !is_whole, {header.tp_sec, header.tp_nsec}},
           reinterpret_cast<const sockaddr_ll*>(start + TPACKET_ALIGN(sizeof header))->sll_pkttype == PACKET_OUTGOING,
           opened && opened->content == wire::Content::igmp,
-          datagram ? segment_bytes : 0u,
+          is_whole ? segment_bytes : 0u,
           (header.tp_status & TP_STATUS_COPY) != 0};
 }
 

@@ -88,6 +88,7 @@ Result<> SoundCard::start_driver(const WantedPorts& wanted, std::optional<Durati
 /// Makes the ports that an apply adds, and opens the card again whenever it has gone.
 void SoundCard::run_driver(WantedPorts wanted, const std::stop_token& stop) {
   std::optional<TrueTime> retry_at;
+  std::map<std::uint64_t, TrueTime> made_at;  // by the serial of the ports
   const auto drop_missed = [this] {
     bridge_.drop_missed(media::sample_at(ShowTime{machine_now().ns} + link_.show_ahead.load()));
   };
@@ -110,6 +111,12 @@ void SoundCard::run_driver(WantedPorts wanted, const std::stop_token& stop) {
       if (bridge_.inputs() + bridge_.outputs() != before)
         spdlog::info("{} now has {} inputs and {} outputs", driver_->name(), bridge_.inputs(), bridge_.outputs());
     }
+    if (retry_at) continue;
+    if (wanted.serial > parted_serial_) made_at.try_emplace(wanted.serial, machine_now());
+    // By then no new stream's packet can be made of what a port carried before it was parted.
+    const TrueTime settled = machine_now() - kCheckInterval - 2 * bridge_.period_time();
+    for (; !made_at.empty() && made_at.begin()->second < settled; made_at.erase(made_at.begin()))
+      parted_serial_ = made_at.begin()->first;
   }
 }
 
@@ -125,11 +132,14 @@ WantedPorts SoundCard::assign(const std::vector<control::Input>& inputs, std::si
     if (format && input.is_from_converter())
       streams.push_back({source.stream.uid, source.name, format->channels, input.card_inputs});
   }
+  input_ports_.note_parted(parted_serial_);
   std::vector<std::vector<std::size_t>> assigned = input_ports_.assign(streams, is_from_file_);
   for (std::size_t each = 0; each < streams.size(); ++each)
     feeds_.inputs[streams[each].uid] = std::move(assigned[each]);
   for (Published<Feeds>& reader : readers_) reader.publish(feeds_);
-  WantedPorts wanted{input_ports_.names(), outputs, input_ports_.card_inputs(), {}, output_labels};
+  WantedPorts wanted{
+      input_ports_.names(), outputs, input_ports_.card_inputs(), {}, output_labels, input_ports_.given_up(),
+      input_ports_.serial()};
   for (const control::Input& input : inputs) {
     const auto ports = feeds_.inputs.find(input.source.stream.uid);
     if (ports == feeds_.inputs.end()) continue;

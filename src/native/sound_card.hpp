@@ -117,6 +117,7 @@ class SoundCard {
   std::atomic<Duration> output_lead_{};
   std::array<Duration, 3> delays_told_{};  ///< the inputs' wait, the outputs' lead and the latency
   InputPorts input_ports_;
+  std::atomic<std::uint64_t> parted_serial_ = 0;  ///< see InputPorts::note_parted()
   bool is_from_file_ = true;
   Feeds feeds_;
   std::list<Published<Feeds>> readers_;

@@ -48,6 +48,9 @@ constexpr std::optional<Datagram> peek_udp(Bytes frame) {
   return datagram_in(frame);
 }
 
+/// Of a sound IP frame.
+constexpr bool is_first_fragment(Bytes frame) { return (load_be<std::uint16_t>(&frame[20]) & 0x3fff) == 0x2000; }
+
 /// Whether a frame of control traffic has video's mark, as a device's handover does, and so waits behind audio.
 constexpr bool is_bulk(Bytes control_frame, const Marks& marks) {
   const std::optional<Datagram> datagram = peek_udp(control_frame);

@@ -161,7 +161,6 @@ for count in itertools.count():
 """
 
 
-@is_open
 def test_a_foreign_stream_in_fragments_is_told_that_its_packets_are_too_long(hall):
     write_noise(hall.folder / "music.wav")
     plant = guests.Plant(hall)
@@ -173,4 +172,4 @@ def test_a_foreign_stream_in_fragments_is_told_that_its_packets_are_too_long(hal
     hall.pace.sleep(3)
     route = json.loads(plant.ask("route", "list", "--json").stdout)["routes"][0]
     assert (route["stream"], route["standing"]) == ("long", "pending"), route
-    should(re.search("fragment|longer than", route["reason"]), route["reason"])
+    assert re.search("fragment|longer than", route["reason"]), route["reason"]

@@ -5,6 +5,9 @@
 
 #include <numbers>
 #include <random>
+#include <thread>
+
+#include "native/card_driver.hpp"
 
 namespace corvane::native {
 namespace {
@@ -441,6 +444,43 @@ TEST(ACardThatStalls, TellsEachSampleThatItMissedOnce) {
   EXPECT_NEAR(static_cast<double>(rest->until - stopped), 48'000, 100);
   EXPECT_FALSE(card.bridge.take_outage(card.carried));
 }
+
+/// Of a pair of inputs, whose first has its delay changed by `change` and plays `level`.
+std::int64_t samples_broken_by(std::int64_t change, float level) {
+  CardBridge bridge(media::kSampleRate, kPeriod, 2, 0);
+  const std::vector<float> first(kPeriod, level);
+  const std::vector<float> second(kPeriod, 0.5F);
+  constexpr std::array<std::size_t, 2> kBoth{0, 1};
+  bridge.set_input_delay(0, 1000);
+  for (std::int64_t period = 0; period < 2000; ++period) {
+    if (period == 1900) bridge.set_input_delay(0, 1000 + change);
+    const Duration elapsed = Duration{1s} * period * std::int64_t{kPeriod} / media::kSampleRate;
+    bridge.exchange(TrueTime{} + elapsed, kStart - ShowTime{}, kPeriod, std::array{first.data(), second.data()}, {});
+  }
+  std::int64_t broken = 0;
+  for (std::int64_t sample = 1800 * kPeriod; sample < 2000 * std::int64_t{kPeriod}; ++sample) {
+    const media::SampleTime at = media::sample_at(kStart) + sample;
+    broken += bridge.has_splice(kBoth, {at, at + 1}) ? 1 : 0;
+  }
+  return broken;
+}
+
+TEST(CardBridge, ANewDelayOfOneInputBreaksItsStreamUnlessThatInputWasSilent) {
+  EXPECT_EQ(samples_broken_by(0, 0.5F), 0);
+  EXPECT_EQ(samples_broken_by(480, 0.5F), 1);
+  EXPECT_EQ(samples_broken_by(-480, 0.5F), 480);
+  EXPECT_EQ(samples_broken_by(-480, 0), 0);
+}
+
+#ifdef __SSE3__
+TEST(CardLink, TakesDenormalNumbersForZeroOnTheCardsThread) {
+  std::jthread([] {
+    std::make_unique<CardLink>()->process({}, 0, {}, {});
+    const volatile float tiny = 1e-40F;
+    EXPECT_EQ(std::bit_cast<std::uint32_t>(tiny * 1e10F), 0);
+  }).join();
+}
+#endif
 
 }  // namespace
 }  // namespace corvane::native

@@ -124,7 +124,8 @@ class RouteLister {
     if (arriving.red || arriving.blue)
       return {Standing::unprotected,
               fmt::format("{} is not arriving on {}", source.name, name(arriving.red ? Leg::blue : Leg::red))};
-    return {Standing::silent, source.name + (playing->wrong_stream ? kWrongStream : " is arriving on neither network")};
+    return {Standing::silent,
+            playing->wrong_stream ? wrong_stream_text(source) : source.name + " is arriving on neither network"};
   }
 
   const Receivers& receivers_;

@@ -38,7 +38,7 @@ void close_target(Table& table, const Receipt& withdrawal) {
 }
 
 std::string lacks_arrival(const Source& source, const Playing& playing) {
-  if (playing.wrong_stream && !playing.arriving.red && !playing.arriving.blue) return source.name + kWrongStream;
+  if (playing.wrong_stream && !playing.arriving.red && !playing.arriving.blue) return wrong_stream_text(source);
   if (has_one_leg(source)) return fmt::format("waiting for {} to arrive", source.name);
   const auto [red, blue] = playing.arriving;
   return fmt::format("waiting for {} to arrive on {}", source.name,

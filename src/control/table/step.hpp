@@ -71,8 +71,11 @@ bool must_follow(const Table& table, const proto::Op& op, const std::vector<bool
 OutputsGivenWay gives_way_at(const Table& table, const proto::Op& op);
 
 /// For people, after a stream's name.
-inline constexpr char kWrongStream[] =
-    "'s group carries another stream or format; its sender may have missed an edit of the show";
+inline std::string wrong_stream_text(const Source& source) {
+  return source.name + "'s group carries another stream or format" +
+         (source.stream.dialect ? " than its SDP says, or packets that are longer than a frame"
+                                : "; its sender may have missed an edit of the show");
+}
 
 /// What an open receipt waits for, for people. `status` is the receiver's latest, and `silent_leg` the network on which
 /// it was heard less lately.
