@@ -41,6 +41,8 @@ TokenLine read_line(const std::string& text) {
     line.mistake = "write `operator NAME TOKEN` or `viewer NAME TOKEN`";
   } else if (!limit.empty() && (!operates || zones.empty())) {
     line.mistake = "only an operator's token may be followed by more, which is `zone=ZONE,ZONE`";
+  } else if (limit.find(',', limit.find(" #")) != std::string::npos) {
+    line.mistake = "a `#` does not take zones away; delete them, and put any comment on a line of its own";
   } else if (token.size() < kShortestToken) {
     line.mistake = "that token could be guessed; make one with `openssl rand -hex 16`";
   } else {

@@ -40,6 +40,9 @@ tl::unexpected<Error> no_answer(const http::Client& client, const Error& why) {
   return fail("no controller answers ({}); {}", why.message, remedy_for(client.last_failure()));
 }
 
+/// A relative time counts from the controller's answer, unless that took longer than this.
+constexpr Duration kLeastWait = 250ms;
+
 constexpr std::string_view kOutcomeUnknown = "outcome-unknown";
 
 std::string code_in(const http::Response& answer) {
@@ -432,9 +435,10 @@ Result<Exit> ControllerClient::change_at(const std::string& at, const std::strin
   if (at.empty()) return change("POST", path, std::move(body));
   if (at.starts_with('+')) body["offset"] = at.substr(1);
   const bool may_have_moved = at.starts_with('+') && !id_.empty();
-  const Clock::time_point deadline = Clock::now() + from_seconds(wait_s_);
+  const Clock::time_point typed = Clock::now();
+  const Clock::time_point deadline = typed + from_seconds(wait_s_);
   for (;; std::this_thread::sleep_for(kBetweenTries)) {
-    const Result<std::string> resolved = resolve_time(at);
+    const Result<std::string> resolved = resolve_time(at, typed);
     if (!resolved) return give_up(resolved.error());
     const Result<std::string> first = may_have_moved ? time_of_first_try(path, body) : std::string();
     if (first) {
@@ -505,7 +509,7 @@ std::string ControllerClient::date_and_time(const Json& time) {
   return fmt::format("{} {}{}", text.substr(0, 10), text.substr(11, 12), time_zone() ? "" : " UTC");
 }
 
-Result<std::string> ControllerClient::resolve_time(const std::string& text) {
+Result<std::string> ControllerClient::resolve_time(const std::string& text, Clock::time_point typed) {
   // A time that is copied from the API, with its nine decimals, keeps its meaning.
   if (const auto copied = api::parse_time(text); copied && api::format_time(*copied) == text) return text;
   const std::optional<Duration> ahead = text.starts_with('+') ? show::parse_duration(text.substr(1)) : std::nullopt;
@@ -517,8 +521,13 @@ Result<std::string> ControllerClient::resolve_time(const std::string& text) {
   const std::optional<ShowTime> now = time.is_string() ? api::parse_time(time.get<std::string>()) : std::nullopt;
   is_unavailable_ = !now;
   if (!now) return fail("--at {}: no device has told the controller the show time yet", text);
-  // A reply gives the time of a sample, so only such a time can be read back for a retry.
-  if (ahead) return api::format_time(media::time_of(control::whole_millisecond_after(*now + *ahead)));
+  if (ahead) {
+    // A rig's time need not pass as this machine's does.
+    const Duration waited = Clock::now() - typed;
+    const bool counts = waited > kLeastWait && !ask_once("/api/v1/health").value("rehearsal", false);
+    // A reply gives the time of a sample, so only such a time can be read back for a retry.
+    return api::format_time(media::time_of(control::whole_millisecond_after(*now + *ahead - (counts ? waited : 0s))));
+  }
   is_unavailable_ = !time_zone();
   return time_zone().map(
       [&](api::TimeZone zone) { return api::format_time(*with_offset_of(*status, zone).parse(text, *now)); });

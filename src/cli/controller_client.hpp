@@ -90,7 +90,7 @@ class ControllerClient {
  private:
   Result<api::TimeZone> time_zone();
   Result<std::string> body_of(Result<http::Response> response);
-  Result<std::string> resolve_time(const std::string& text);
+  Result<std::string> resolve_time(const std::string& text, std::chrono::steady_clock::time_point typed);
   Json ask_once(const std::string& target);
   Result<std::string> time_of_first_try(const std::string& path, const Json& body);
   Exit unknown(const std::string& id, const std::string& why) const;

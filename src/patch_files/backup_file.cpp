@@ -39,6 +39,7 @@ Json json_of(const AsWritten& written) {
   if (!written.streams_were.empty()) object["streams_were"] = written.streams_were;
   if (!written.crews_outputs.empty()) object["crews_outputs"] = written.crews_outputs;
   if (!written.crews_channels.empty()) object["crews_channels"] = written.crews_channels;
+  if (written.may_name_delays) object["may_name_delays"] = true;
   return object;
 }
 
@@ -103,6 +104,7 @@ AsWritten as_written_in(const Json& object) {
   written.streams_were = object.value("streams_were", written.streams_were);
   written.crews_outputs = object.value("crews_outputs", CrewsLabels{});
   written.crews_channels = object.value("crews_channels", CrewsLabels{});
+  written.may_name_delays = object.value("may_name_delays", false);
   return written;
 }
 

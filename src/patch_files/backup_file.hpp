@@ -27,6 +27,7 @@ struct AsWritten {
   std::map<std::string, std::string> streams_were{};
   CrewsLabels crews_outputs{};
   CrewsLabels crews_channels{};
+  bool may_name_delays = false;  ///< it was applied by 0.2.0, which did not record which delays it named
 };
 
 struct Backup {

@@ -94,6 +94,7 @@ Backup backup_of(show::Show running, Snapshot tables, FeedSenders senders) {
   tables.outgoing.clear();  // no file holds them
   running.latency = running.written_latency.value_or(running.latency);
   AsWritten written{.nodes_were = restored_renames(running.nodes), .streams_were = restored_renames(running.streams)};
+  written.may_name_delays = !running.knows_named_delays;
   save_file_labels(running.nodes, written.output_labels, written.crews_outputs);
   save_file_labels(running.streams, written.channel_labels, written.crews_channels);
   for (const show::Stream& stream : running.streams) {
@@ -126,6 +127,7 @@ Result<show::Show> show_in(const Backup& backup, const show::Show& running) {
     for (show::ForeignRoute& foreign : saved->foreign_routes) foreign.route.pins_delay = false;
   }
   if (backup.as_written) {
+    saved->knows_named_delays &= !backup.as_written->may_name_delays;
     set_file_labels(backup.as_written->output_labels, backup.as_written->crews_outputs, saved->nodes);
     set_file_labels(backup.as_written->channel_labels, backup.as_written->crews_channels, saved->streams);
   }

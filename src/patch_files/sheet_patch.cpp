@@ -32,8 +32,11 @@ tl::unexpected<Error> unknown(std::string_view noun, const std::string& name, co
   return fail("the show has no {} called \"{}\"; {}", noun, name, show::suggestion(name, names));
 }
 
-/// How a sheet names a foreign stream whose name another stream has too.
-std::string full_name(const std::string& name, StreamId foreign) { return fmt::format("{} #{:08x}", name, foreign); }
+/// How a sheet names a foreign stream whose name another stream has too, or a cell cannot hold.
+std::string full_name(const std::string& name, StreamId foreign) {
+  const std::string trimmed = show::checked_label(name).value_or("");
+  return fmt::format("{}{}#{:08x}", trimmed, trimmed.empty() ? "" : " ", foreign);
+}
 
 class Importer {
  public:
@@ -284,8 +287,9 @@ std::vector<SheetRow> rows_of(const show::Show& show, const Snapshot& live, bool
       const auto& [source, backup, delay] = feeds[{node.name, output}];
       SheetRow row{node.name, output, source.stream, {}, label_at(node.labels, output), delay};
       if (!source.stream.empty()) row.channel = source.index;
-      if (source.foreign != 0 && (bearers[source.stream].size() > 1 || streams.contains(source.stream)))
-        row.stream = full_name(source.stream, source.foreign);
+      const bool is_plain = bearers[source.stream].size() == 1 && !streams.contains(source.stream) &&
+                            show::checked_label(source.stream) == source.stream;
+      if (source.foreign != 0 && !is_plain) row.stream = full_name(source.stream, source.foreign);
       if (streams.contains(row.stream)) row.channel_label = label_at(streams.at(source.stream)->labels, source.index);
       if (every_output || row.channel || row.label != "") rows.push_back(std::move(row));
     }

@@ -20,6 +20,7 @@ void keep_labels(const std::vector<Thing>& running, std::vector<Thing>& edited) 
 
 void keep_what_an_export_lacks(const Show& running, Show& edited) {
   edited.written_latency = running.written_latency;
+  edited.knows_named_delays = running.knows_named_delays;
   keep_labels(running.nodes, edited.nodes);
   keep_labels(running.streams, edited.streams);
 }

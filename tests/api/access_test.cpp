@@ -88,6 +88,7 @@ TEST(TokenFile, WithAMistakeLeavesEachHolderTheLesserOfItsOldAndNewRights) {
   EXPECT_EQ(after("operator ben {} zone=stage,pa", "operator ben {} zone=foh,stage\noops"), on_stage);
   EXPECT_EQ(after("operator ben {} zone=stage", "operator ben {} zone=pa\noops"), viewer);
   EXPECT_EQ(after("operator ben {} zone=stage", "operator ben {}\noops"), on_stage);
+  EXPECT_EQ(after("operator ben {} zone=stage,pa", "operator ben {} zone=stage #,pa"), viewer);
   EXPECT_EQ(after("viewer ben {}", "operator ben {}\noops"), viewer);
   EXPECT_EQ(after("operator ben {}", "veiwer ben {}"), viewer);
   EXPECT_EQ(after("operator ben {}", "operator ben {} zones=stage"), viewer);

@@ -1,9 +1,11 @@
 """Commands against a stand-in for a controller that is slow to answer."""
 
 import http.server
+import json
 import socket
 import subprocess
 import threading
+import time
 
 from pace import PATIENCE_S
 from product import CORVANE
@@ -39,3 +41,31 @@ def test_a_long_list_is_asked_for_once_while_its_controller_lives():
         subprocess.run((CORVANE, "output", "list", "--json", "--wait", "60", "--controller", "{}:{}".format(*server.server_address)), check=True)
         server.shutdown()
     assert len(lists) == 1
+
+
+def test_a_relative_time_counts_from_the_command_though_the_controller_is_slow_to_give_the_time():
+    asked, began = [], []
+
+    class Slow(http.server.BaseHTTPRequestHandler):
+        def answer(self, status, body):
+            self.send_response(status)
+            self.send_header("Content-Length", len(text := json.dumps(body).encode()))
+            self.end_headers()
+            self.wfile.write(text)
+
+        def do_GET(self):
+            began.append(time.monotonic())
+            if time.monotonic() < began[0] + 2:
+                return self.answer(503, {"error": "no controller leads"})
+            self.answer(200, {"time": "2027-01-15T08:00:00.000000000Z"})
+
+        def do_POST(self):
+            asked.append(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
+            self.answer(400, {"error": "no more"})
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Slow) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        address = f"127.0.0.1:{server.server_port}"
+        subprocess.run([CORVANE, "route", "remove", "amp", "--at", "+1h", "--controller", address, "--wait", str(PATIENCE_S)], check=False)
+        server.shutdown()
+    assert "2027-01-15T08:50" < asked[0]["at"] < "2027-01-15T08:59:58.1"

@@ -1,6 +1,7 @@
 """Work that an earlier build stored half done goes on, and so does a plant with added voters (tests/samples)."""
 
 import pytest
+from guests import sdp_by_hand
 from live import PATIENCE_S, eventually, sleep
 from patching import add, ask
 from product import as_file
@@ -76,6 +77,23 @@ def test_the_same_file_leaves_the_crews_delay_after_an_upgrade(tmp_path, sample)
         assert delays() == [240]
         ask(plant, "show", "apply", named)
         assert delays() == [0], "the file has begun to name it"
+
+
+@pytest.mark.parametrize("between", ["a stream", "a restore", "a stored backup"])
+def test_the_same_file_leaves_the_crews_delay_whatever_came_after_the_upgrade(tmp_path, between):
+    with plant_from(tmp_path, "unmarked-delay/plant.tar.xz", "nothing", "unmarked-delay/show.toml") as (plant, api, _):
+        backup = SAMPLES / "unmarked-delay/upgraded.backup"
+        if between == "a stream":
+            sdp = as_file(sdp_by_hand("audio", "L24/48000/2", "239.69.0.2"), tmp_path / "truck.sdp")
+            plant.ask("stream", "add", "truck", "--from", "box", "--sdp", sdp, "--wait", 0)
+            eventually(lambda: "truck" in plant.ask("route", "export").stdout, PATIENCE_S)
+        else:
+            if between == "a restore":
+                ask(plant, "backup", backup := tmp_path / "upgraded.backup")
+            ask(plant, "label", "tower:1", "top")
+            ask(plant, "restore", backup)
+        ask(plant, "show", "apply", SAMPLES / "unmarked-delay/show.toml")
+        assert [it["delay_samples"] for it in api.get("/routes")["routes"]] == [240]
 
 
 def test_a_devices_delay_leaves_the_crews_after_an_upgrade(tmp_path):

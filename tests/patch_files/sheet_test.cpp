@@ -210,6 +210,16 @@ TEST_F(Importing, TellsApartForeignStreamsOfOneName) {
   EXPECT_THAT(differences(live, other).at(0).detail, HasSubstr("another SDP"));
 }
 
+TEST_F(Importing, TakesItsOwnRowsForAForeignStreamWhoseNameHasSpacesAtItsEnds) {
+  for (const char* name : {"DJ ", " DJ", " "}) {
+    const media::Stream stream{.dialect = {{96}}};
+    live.routes = {{control::Verb::add, "amp", 2, name, 0, 1, 0, stream}};
+    const std::string cell = rows_of(show, live, false).back().stream;
+    const Result<Import> same = import_rows(fmt::format("amp,3,\"{}\",1", cell));
+    EXPECT_TRUE(same && same->changes.empty()) << cell;
+  }
+}
+
 TEST_F(Importing, SilencesOutputsThatHaveNoRowOnlyIfAsked) {
   EXPECT_TRUE(import_rows("amp,1,main,1")->changes.empty());
   EXPECT_THAT(import_rows("amp,1,main,1", true)->changes,

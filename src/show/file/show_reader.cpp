@@ -135,6 +135,16 @@ void read_groups(Table& top, Show& show) {
   if (ranges != kUsualGroups) show.groups = ranges;
 }
 
+void choose_latency(const LoadOptions& options, Show& show) {
+  const bool is_loosened = options.wall_clock_rehearsal && options.latency > show.latency;
+  if (is_loosened) show.rehearsal_latency = options.latency;
+  if (is_loosened || (options.wall_clock_rehearsal && show.rehearsal_latency && !options.latency))
+    show.written_latency = std::exchange(show.latency, *show.rehearsal_latency);
+  show.latency = options.latency.value_or(show.latency);
+  if (show.rehearsal_latency.value_or(show.latency) < show.latency) show.rehearsal_latency.reset();
+  if (show.rehearsal_latency == show.latency && !show.written_latency) show.written_latency = show.latency;
+}
+
 }  // namespace
 
 /// A key added here also needs a line in export.cpp and in docs/reference/shows.md.
@@ -182,20 +192,16 @@ void check_boxes(Table& top, const Show& show) {
 
 Show read_show(Table& top, const LoadOptions& options) {
   const WorkLimit limit;
-  Draft draft{.is_for_apply = options.is_for_apply || options.sent_to != nullptr};
+  Draft draft{.sent_to = options.sent_to,
+              .other_wavs = options.other_wavs,
+              .wavs_may_be_missing = options.wavs_may_be_missing,
+              .plant_has_wav = options.plant_has_wav,
+              .is_for_apply = options.is_for_apply || options.sent_to != nullptr};
   read_settings(top, draft.show);
   draft.show.knows_named_delays = true;
   draft.show.timing.grace = options.grace.value_or(draft.show.timing.grace);
   draft.show.is_wall_clock_rehearsal = options.wall_clock_rehearsal;
-  const bool is_loosened = options.wall_clock_rehearsal && options.latency > draft.show.latency;
-  if (is_loosened) draft.show.rehearsal_latency = options.latency;
-  if (is_loosened || (options.wall_clock_rehearsal && draft.show.rehearsal_latency && !options.latency))
-    draft.show.written_latency = std::exchange(draft.show.latency, *draft.show.rehearsal_latency);
-  draft.show.latency = options.latency.value_or(draft.show.latency);
-  if (draft.show.rehearsal_latency.value_or(draft.show.latency) < draft.show.latency)
-    draft.show.rehearsal_latency.reset();
-  if (draft.show.rehearsal_latency == draft.show.latency && !draft.show.written_latency)
-    draft.show.written_latency = draft.show.latency;
+  choose_latency(options, draft.show);
   Voters voters = Voters::few;
   top.read("voters", voters, kVotersWords);
   if (top.find("voters") && options.voters.value_or(voters) == voters) draft.show.voters_in_file = voters;
@@ -203,10 +209,6 @@ Show read_show(Table& top, const LoadOptions& options) {
   std::vector<Table> site_blocks = top.blocks("site");
   top.finish();  // before the parts, so that a mistyped heading is not reported as the names that it left undefined
 
-  draft.sent_to = options.sent_to;
-  draft.other_wavs = options.other_wavs;
-  draft.wavs_may_be_missing = options.wavs_may_be_missing;
-  draft.plant_has_wav = options.plant_has_wav;
   draft.folder =
       options.sent_to ? options.sent_from : std::filesystem::absolute(top.file).parent_path().lexically_normal();
   if (options.sent_to && !site_blocks.empty()) {
