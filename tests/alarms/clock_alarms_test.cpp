@@ -124,5 +124,13 @@ TEST(ACardWhoseStampsHaveFailed, IsAWarning) {
   EXPECT_EQ(alarm.severity, Severity::warning);
 }
 
+TEST(Hearsay, DISABLED_HasNoLockThatIsOlderThanItsWarrant) {
+  Survey survey;
+  survey.notices = {{0, {800ms, 800ms}}};
+  survey.notices.front().report.clock.state = timing::LockState::locked;
+  const control::StatusReport* shown = Hearsay(survey, 1).from(0);
+  EXPECT_TRUE(shown == nullptr || shown->clock.state != timing::LockState::locked);
+}
+
 }  // namespace
 }  // namespace corvane::alarms

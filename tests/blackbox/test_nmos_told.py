@@ -1,5 +1,6 @@
 """What an NMOS client was told stays true: after a restart, an apply, or an activation that fails."""
 
+import re
 import shutil
 
 import pytest
@@ -30,6 +31,15 @@ def restart(plant, api, meanwhile=lambda: None):
 
 def feeds(api, receiver):
     return [(it["output"], it["channels"], it["stream"], it["first_channel"]) for it in api.get(f"/routes?receiver={receiver}")["routes"]]
+
+
+def test_staging_is_answered_only_once_the_store_has_it(room, tmp_path):
+    _, _, client = room
+    for number in range(100, 140):
+        staged = {"transport_file": {"type": "application/sdp", "data": re.sub(r"(?m)^s=.*", f"s=unhurried-{number}", FOREIGN)}}
+        assert client.patch("wedge-3:1", staged).status == 200
+        # In this order, since a checkpoint moves records from the first to the second.
+        assert f"unhurried-{number}".encode() in b"".join((tmp_path / "disks" / name).read_bytes() for name in ("control.db-wal", "control.db"))
 
 
 def test_what_was_staged_activated_or_switched_off_outlives_the_controller(room):

@@ -104,6 +104,21 @@ TEST_F(ForeignClocks, ASenderThatStampsByPtpAndSendsOnATimerOfItsOwnIsNotBlamed)
   }
 }
 
+TEST_F(ForeignClocks, DISABLED_OneThatClaimsShowTimeAndDriftsPlaysOn) {
+  play({96, 24, kOffset});
+  send_for(40, [](double second) { return from_seconds(second * 200e-6); });
+  CORVANE_ASSERT(finding());
+  bench.handed.clear();
+  send_for(1, [](double second) { return from_seconds(second * 200e-6); });
+  EXPECT_GT(bench.handed.size(), 900);
+}
+
+TEST_F(ForeignClocks, DISABLED_ALatencyThatIsTooShortFromTheStartIsNamedBeforeTheFirstGap) {
+  play({96, 24, kOffset});
+  send_for(1, [](double) { return 2400us; });
+  EXPECT_TRUE(bench.gaps.empty() || finding());
+}
+
 class ADriftingSender : public ForeignClocks, public testing::WithParamInterface<std::tuple<Duration, double, bool>> {};
 
 TEST_P(ADriftingSender, IsFoundBeforeItsFirstGap) {
