@@ -1,6 +1,7 @@
 # Run at installation. A package has only part of the tree, so a link to what it lacks becomes text that names the file.
 set(folder "$ENV{DESTDIR}${CMAKE_INSTALL_PREFIX}/share/doc/corvane")
-cmake_policy(SET CMP0009 NEW)
+cmake_policy(PUSH)
+cmake_policy(VERSION 3.25)
 file(GLOB_RECURSE pages "${folder}/*.md")
 foreach(page IN LISTS pages)
   get_filename_component(beside "${page}" DIRECTORY)
@@ -19,3 +20,4 @@ foreach(page IN LISTS pages)
   endforeach()
   file(WRITE "${page}" "${text}")
 endforeach()
+cmake_policy(POP)
