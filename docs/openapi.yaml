@@ -91,7 +91,7 @@ paths:
           schema: { type: boolean }
         - name: age_ms
           in: query
-          description: Of a mute or an unmute. How long ago the crew gave it, so that a retry overtakes nothing later
+          description: Of a mute, an unmute or a tone. How long ago the crew gave it, so that a retry overtakes nothing later
           schema: { type: integer, minimum: 0, maximum: 3600000000 }
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Patch" } } } }
       responses: &outcomes

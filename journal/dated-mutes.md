@@ -33,8 +33,19 @@ sooner, while a controller that woke had to send fewer. A mute had four ways to 
 - Saving a held mute waited for a second without unmutes, and the retries of an unmute that was waiting for that very mute put it off for ever.
 - A leader that woke dated its messages by when it had read a status, not by when that had come, so its unmutes looked up to a second too old.
 
+## The leader compares too
+
+A rack's dates end with its power, and it has none for a mute that comes with another setting. Independent tests lifted a later mute in both ways.
+
+| Option | Result |
+|---|---|
+| The rack goes by its receipts' versions after a restart | By reading: it runs a waiting unmute before it has show time, when it cannot compare an age with a version. |
+| The leader judges only what the rack has forgotten | By reading: a dead rack counts as in reach for 3 s, and an unmute of those seconds would be left to it. |
+| The rack saves its dates | They are on its oscillator, which begins again. A spare would lack them too. |
+| **The leader judges every delayed unmute** | Chosen. `LateUnmutes` needs no new field, and works with older racks. |
+
 ## What is left
 
 - An unmute that is older than a saved mute of some of its outputs is superseded whole at that rack.
-- A rack that restarts forgets its dates, so retries then count in the order of arrival.
+- A rack that restarts forgets its dates, so a delayed mute then outlasts a later unmute.
 - In a lockstep rehearsal, clients and the plant have different clocks, so only prompt tries are dated.

@@ -1,6 +1,6 @@
 #include "api/dated_request.hpp"
 
-#include "control/table/settings.hpp"
+#include <algorithm>
 
 namespace corvane::api {
 namespace {
@@ -12,14 +12,27 @@ constexpr Duration kLongestUnread = 1s;
 constexpr Duration kLeastAge = 50ms;
 constexpr std::uint64_t kOldestMs = Duration{1000h} / 1ms;
 
+bool sets_any(const control::Request& request, const auto& is_chosen) {
+  const auto* patch = std::get_if<control::Patch>(&request.action);
+  return patch && std::ranges::any_of(patch->settings, is_chosen);
+}
+
+bool mutes(const control::OutputEdit& edit) { return edit.setting == control::Setting::mute && edit.value != 0; }
+
+bool needs_age(const control::OutputEdit& edit) {
+  return edit.setting == control::Setting::mute || edit.setting == control::Setting::tone;
+}
+
 }  // namespace
 
 DatedRequest::DatedRequest(const Call& call, control::Request request, bool is_in_lockstep)
     : request_(std::move(request)),
       given_(Clock::now() - call.unread - 1ms * static_cast<std::int64_t>(call.number("age_ms", 0, kOldestMs))),
-      is_stale_(call.unread > kLongestUnread),
+      is_stale_(call.unread + call.connecting > kLongestUnread),
       is_in_lockstep_(is_in_lockstep) {
   request_.age_is_exact = request_.has_new_id || !call.text("age_ms").empty();
+  // A browser may have begun to connect before the crew acted, and a mute must never look older than it is.
+  if (!sets_any(request_, mutes)) given_ -= call.connecting;
 }
 
 control::Request DatedRequest::as_of_now() const {
@@ -32,7 +45,7 @@ control::Request DatedRequest::as_of_now() const {
 }
 
 control::Reply DatedRequest::submit_to(control::ControllerApi& desk) const {
-  return is_of_mutes(request_) ? desk.submit(as_of_now()) : desk.submit(request_);
+  return sets_any(request_, needs_age) ? desk.submit(as_of_now()) : desk.submit(request_);
 }
 
 }  // namespace corvane::api

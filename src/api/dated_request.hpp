@@ -1,4 +1,4 @@
-// A request that knows how long ago the crew gave it, so that a delayed mute or unmute keeps its place.
+// A request that knows how long ago the crew gave it, so that a delayed mute, unmute or tone keeps its place.
 #pragma once
 
 #include <chrono>

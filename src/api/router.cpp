@@ -162,6 +162,7 @@ void Router::handle_for(Caller caller, const http::Request& request, std::shared
   if (call.caller.role < (*endpoint)->needs) return call.responder->respond(forbidden(call.caller));
   call.only_reads = (*endpoint)->method == "GET";
   call.unread = request.unread;
+  call.connecting = request.connecting;
   call.parameters.merge(http::query_of(request.target));
   for (const char* name : {"receiver", "stream", "device"}) {
     if (const std::string text = call.text(name); is_pattern(text) && text.size() > control::kLongestName)

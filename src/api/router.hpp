@@ -26,6 +26,7 @@ struct Call {
   bool only_reads = false;
   std::optional<std::pair<std::uint64_t, Result<>>> zones_checked{};  ///< for that version of the show
   Duration unread{};                                                  ///< see http::Request
+  Duration connecting{};                                              ///< likewise
 
   std::string text(std::string_view parameter) const { return std::string(http::field(parameters, parameter)); }
   std::uint64_t number(std::string_view parameter, std::uint64_t otherwise, std::uint64_t most) const;

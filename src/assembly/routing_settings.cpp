@@ -228,7 +228,8 @@ std::vector<control::ResampledFeed> resampled_feeds_of(const show::Show& show) {
   std::vector<control::ResampledFeed> feeds;
   for (const show::Stream& stream : show.streams) {
     if (stream.feed && !stream.removed)
-      feeds.push_back({control::feed_key(stream.media), show.nodes[stream.sender].uid, stream.feed->named_sender()});
+      feeds.push_back({control::feed_key(stream.media), show.nodes[stream.sender].uid, stream.feed->named_sender(),
+                       show::source_text(stream, {})});
   }
   return feeds;
 }

@@ -405,7 +405,7 @@ Result<Exit> ControllerClient::change(const std::string& method, const std::stri
   return reply["outcome"] == "acknowledged" ? Exit::ok : Exit::failed;
 }
 
-Result<Exit> ControllerClient::set_mute(const std::string& path, Json body, bool mutes) {
+Result<Exit> ControllerClient::change_with_age(const std::string& path, Json body, bool mutes) {
   // Under --id it may be the retry of an earlier command, whose age nobody knows.
   if (id_.empty()) given_ = Clock::now();
   goes_to_all_ = mutes;

@@ -68,7 +68,7 @@ class ControllerClient {
                       const std::function<void(const Json&)>& explain = {}, const Renew& renew = {});
 
   /// As change(). Every try states its age, and a mute goes to all the controllers at once, since any can pass it on.
-  Result<Exit> set_mute(const std::string& path, Json body, bool mutes);
+  Result<Exit> change_with_age(const std::string& path, Json body, bool mutes);
 
   /// A second change that completes the command's own. It has an id of its own, and prints only what goes wrong.
   Result<Exit> follow_up(const std::string& method, const std::string& path, Json body);
@@ -121,7 +121,7 @@ class ControllerClient {
   bool emergency_ = false;
   bool is_following_up_ = false;
   bool goes_to_all_ = false;
-  std::optional<std::chrono::steady_clock::time_point> given_;  ///< of a mute or an unmute
+  std::optional<std::chrono::steady_clock::time_point> given_;  ///< of a mute, an unmute or a tone
   bool is_unavailable_ = false;                                 ///< the last read found no controller that could answer
   std::vector<http::Client> controllers_;
   std::size_t last_to_answer_ = 0;                  ///< of `controllers_`; it is asked first

@@ -34,7 +34,8 @@ struct Arguments {
   Result<Exit> set(Json settings) {
     return placed(std::move(settings)).and_then([&](const Json& edit) {
       const Json body{{"edits", Json::array({edit})}};
-      return edit.contains("muted") ? client.set_mute(kPath, body, edit["muted"]) : client.change("POST", kPath, body);
+      return edit.contains("muted") ? client.change_with_age(kPath, body, edit["muted"])
+                                    : client.change("POST", kPath, body);
     });
   }
 };
@@ -102,7 +103,7 @@ Action declare_tone(CLI::App& options) {
     if (!level || !length) return tl::unexpected(level ? length.error() : level.error());
     Result<Exit> outcome = arguments->placed({{"level_dbfs", *level}, {"hz", tone->hertz}, {"seconds", *length}})
                                .and_then([&](const Json& body) {
-                                 return arguments->client.change("POST", std::string(kPath) + "/tone", body);
+                                 return arguments->client.change_with_age(std::string(kPath) + "/tone", body, false);
                                });
     if (outcome == Exit::ok && !tone->stops && !arguments->client.wants_json())
       fmt::print("Tone of {} Hz at {:g} dBFS, for {:g} s.\n", tone->hertz, *level, *length);

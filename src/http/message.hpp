@@ -33,6 +33,7 @@ struct Request {
   std::string body;
   std::optional<Source> source{};  ///< empty for a request that this program made
   Duration unread{};               ///< for how long it lay in the server's socket
+  Duration connecting{};           ///< and for how long before that it waited for the TLS handshake
 };
 
 struct Response {

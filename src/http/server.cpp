@@ -31,6 +31,8 @@ constexpr Duration kLongestAnswer = 120s;
 constexpr Duration kLinger = 2s;
 constexpr Duration kBetweenScreenings = 250ms;
 constexpr Duration kBetweenLooksAtClient = 100ms;
+/// A request that follows its handshake later than this was not waiting for it.
+constexpr Duration kPromptRequest = 1s;
 /// The first byte that a TLS client sends (RFC 8446, 5.1).
 constexpr char kTlsHandshake = 22;
 
@@ -129,12 +131,19 @@ class Connection {
  private:
   using Parser = beast::http::request_parser<beast::http::string_body>;
 
+  struct Handshake {
+    Clock::time_point began;
+    Clock::time_point ended;
+  };
+
   /// Plain HTTP is served from loopback all the same, where it crosses no network. Any other is told to use HTTPS.
   awaitable<void> begin_tls() {
     buffer_.commit(co_await wire_.plain.async_read_some(buffer_.prepare(1), use_awaitable));
     if (*static_cast<const char*>(buffer_.data().data()) == kTlsHandshake) {
+      const Clock::time_point hello = Clock::now() - age_of_data(wire_.plain.socket());
       buffer_.consume(
           co_await wire_.secure->async_handshake(asio::ssl::stream_base::server, buffer_.data(), use_awaitable));
+      handshake_ = {hello, Clock::now()};
     } else {
       wire_.secure.reset();
       lacks_tls_ = !source_.address.empty();
@@ -176,7 +185,8 @@ class Connection {
     const auto answer = std::make_shared<Answer>(wire_.get_executor());
     awaited_ = answer;
     const Request head{request.method, request.target, request.headers, {}, source_};
-    if (!only_looks(request)) request.unread = age_of_data(wire_.plain.socket());
+    if (!only_looks(request)) date(request);
+    handshake_.reset();
     site_.handle(std::move(request), answer);
     claim(std::max(claim_, Claim::looking));
     for (const Clock::time_point end = Clock::now() + kLongestAnswer; !answer->response && Clock::now() < end;) {
@@ -191,6 +201,14 @@ class Connection {
     claim(Claim::none);
     co_await send(*answer->response);
     co_return keep_alive_;
+  }
+
+  /// A client can send its first request only once a stalled server has shaken hands.
+  void date(Request& request) {
+    request.unread = age_of_data(wire_.plain.socket());
+    const Clock::time_point came = Clock::now() - request.unread;
+    if (handshake_ && came - handshake_->ended < kPromptRequest)
+      request.connecting = std::max<Duration>(came - handshake_->began, 0s);
   }
 
   bool has_hung_up() {
@@ -316,6 +334,7 @@ class Connection {
   std::size_t body_bytes_ = 0;
   beast::flat_buffer buffer_{kMostUnparsed};
   std::weak_ptr<Answer> awaited_;
+  std::optional<Handshake> handshake_;  ///< until the first request
   Claim claim_ = Claim::none;
   Clock::time_point claimed_at_ = Clock::now();
   bool keep_alive_ = false;

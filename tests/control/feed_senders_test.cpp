@@ -66,6 +66,12 @@ TEST_F(FeedSendersOfAPlant, TheCrewsLastWordStandsThoughALaterFileNamesNobody) {
   EXPECT_EQ(after_hearing({kRed, kBlue}), (Addresses{kOther, {}}));
 }
 
+TEST_F(FeedSendersOfAPlant, AResetKeepsTheSenderOfEachFeedThatComesFromTheSamePlace) {
+  after_hearing({kRed, kBlue});
+  const CompiledShow next{.feeds = {{"reborn", kDevice, {}}, {"moved", kDevice, {}, "elsewhere"}}};
+  EXPECT_EQ(senders_after_reset(version, show, next), (FeedSenders{{"reborn", {kRed, kBlue}}}));
+}
+
 TEST(LeadersOwnVersion, SpoilsNoApplyThatWasComparedSinceTheLastEdit) {
   proto::ShowVersion learnt = child_of({}, 5, {}, 0);
   learnt.set_unedited_for(2);

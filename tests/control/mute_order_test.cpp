@@ -162,5 +162,52 @@ TEST_P(MuteOrder, EachOutputEndsAsTheCrewLastSaid) {
 
 INSTANTIATE_TEST_SUITE_P(Nights, MuteOrder, testing::Range(0, 300));
 
+enum class Between : std::uint8_t { nothing, rack_restarts, rack_is_off, both_restart };
+
+/// Whether the mute and the unmute each carry another setting, and what happens between the two.
+class ADelayedUnmute : public AtTheDesk, public testing::WithParamInterface<std::tuple<bool, bool, Between>> {
+ protected:
+  Request setting_mute(int value, bool sets_more, Duration age) {
+    Patch patch{.settings = {{rack(0), 0, 1, Setting::mute, value}}};
+    if (sets_more) patch.settings.push_back({rack(0), 0, 1, Setting::silence_alarm, 1});
+    Request made = request(patch);
+    made.ticket = desk().ticket();
+    made.age = age;
+    made.age_is_exact = true;
+    return made;
+  }
+
+  /// The unmute comes about 10 s after the mute was given.
+  Outcome unmute_aged(Duration age) {
+    const auto [mute_sets_more, unmute_sets_more, between] = GetParam();
+    EXPECT_EQ(ask(setting_mute(1, mute_sets_more, 0s)).outcome, Outcome::acknowledged);
+    if (between != Between::nothing) model.node(0).power_off();
+    if (between == Between::both_restart) model.controller().reboot();
+    model.run_for(2s);
+    if (between == Between::rack_restarts || between == Between::both_restart) model.node(0).power_on();
+    model.run_for(8s);
+    const Reply reply = ask(setting_mute(0, unmute_sets_more, age));
+    if (between == Between::rack_is_off) model.node(0).power_on();
+    return outcome_after(5s, reply);
+  }
+
+  bool is_muted() { return model.node(0).settings[0][Setting::mute] != 0; }
+};
+
+TEST_P(ADelayedUnmute, LeavesALaterMute) {
+  EXPECT_EQ(unmute_aged(20s), Outcome::superseded);
+  EXPECT_TRUE(is_muted());
+}
+
+TEST_P(ADelayedUnmute, LiftsAnEarlierMute) {
+  EXPECT_EQ(unmute_aged(5s), Outcome::acknowledged);
+  EXPECT_FALSE(is_muted());
+}
+
+INSTANTIATE_TEST_SUITE_P(, ADelayedUnmute,
+                         testing::Combine(testing::Bool(), testing::Bool(),
+                                          testing::Values(Between::nothing, Between::rack_restarts,
+                                                          Between::rack_is_off, Between::both_restart)));
+
 }  // namespace
 }  // namespace corvane::control::test

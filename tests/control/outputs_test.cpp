@@ -299,6 +299,19 @@ TEST_F(Settings, AToneDoesNotBeginAfterItsTimeThoughShowTimeWentBackWhileItWaite
   EXPECT_EQ(outcome_after(5s, asked), Outcome::superseded);
 }
 
+TEST_F(Settings, AToneThatWasDelayedOnItsWayToTheLeaderHasOnlyTheRestOfItsTime) {
+  Request late = request(tone(2s));
+  late.age = 7s;
+  EXPECT_EQ(ask(late).outcome, Outcome::superseded);
+  Request slow = request(tone(8s));
+  slow.age = 7s;
+  EXPECT_EQ(ask(slow).outcome, Outcome::acknowledged);
+  const auto sounds = [&] { return !desk().devices()[0].health.value_or(Health{}).line_check.tones.empty(); };
+  EXPECT_TRUE(sounds());
+  model.run_for(3s);
+  EXPECT_FALSE(sounds());
+}
+
 TEST_F(Settings, AnEditOfRoutesTakesAPattern) {
   EXPECT_EQ(ask(Edit{Verb::swap, "rack-[12]", 0, "mix-3"}).receivers.size(), 2);
   EXPECT_EQ(playing(0), Feeds{stereo(0, 0)});

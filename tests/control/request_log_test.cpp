@@ -52,6 +52,26 @@ TEST(RequestLog, ARequestIsStoredFromTheEndOfTheFirstCommitThatHasIt) {
   EXPECT_FALSE(log.has_stored(key_of("late")));
 }
 
+TEST(RequestLog, TheLastRecallsAndTheirUndoOutlastAnyNumberOfOtherRequests) {
+  Contents store;
+  const auto add = [&](RequestLog& log, const std::string& id, const std::string& scene = {}) {
+    log.add({.reply = {.id = id, .outcome = Outcome::acknowledged}, .recalls = scene});
+    Transaction transaction;
+    log.begin_save(transaction);
+    corvane::apply(transaction, store);
+    log.end_save();
+  };
+  for (int life = 0; life < 2; ++life) {
+    RequestLog log(RequestLog::Kind::accepted, {.entries = 10});
+    log.load(store);
+    for (int each = 0; each < 100 && life == 0; ++each) add(log, fmt::format("recall-{}", each), "act");
+    if (life == 0) add(log, "x-undoes-recall-99");
+    for (int each = 0; each < 100; ++each) add(log, fmt::format("gain-{}-{}", life, each));
+    EXPECT_TRUE(log.find(key_of("recall-99")) && log.find(key_of("x-undoes-recall-99")));
+    EXPECT_LT(store.size(), 50);
+  }
+}
+
 TEST(Receipts, AreReadFromTheirSampleWithEveryField) {
   std::ifstream file(CORVANE_SOURCE_DIR "/tests/samples/inherited-receipt");
   const proto::Row row = from_stored<proto::Row>(Blob{std::istreambuf_iterator<char>(file), {}}).value();

@@ -15,6 +15,14 @@ bool is_open(const RequestLog::Entry& entry) {
   return entry.reply.outcome == Outcome::pending || !entry.receivers.empty();
 }
 
+constexpr std::size_t kMostSpared = 32;
+
+/// The active scene is read from such entries.
+bool tells_of_a_scene(const RequestLog::Entry& entry) {
+  return entry.reply.order > 0 && entry.reply.outcome != Outcome::refused &&
+         (!entry.recalls.empty() || !entry.withdraws.empty() || entry.reply.id.find("-undoes-") != std::string::npos);
+}
+
 /// An earlier build stored only the line for people.
 void read_older_line(RequestLog::Entry& entry) {
   constexpr std::string_view kKeepsDelays = ", keeping delays";
@@ -72,6 +80,7 @@ RequestLog::Entry& RequestLog::add(Entry entry) {
 void RequestLog::note_if_ended(Numbered& entry) {
   if (entry.reply.outcome == Outcome::pending || std::exchange(entry.has_ended, true)) return;
   ended_.push_back(entry.number);
+  spared_.erase(entry.number);
   if (entry.reply.receivers.size() > 1)
     parts_ += with_parts_.emplace_back(entry.number, entry.reply.receivers.size()).second;
 }
@@ -83,21 +92,27 @@ bool RequestLog::may_evict(const Numbered& entry) const {
 
 void RequestLog::evict_entries() {
   // Room is made for the pending ones, which usually end in a moment, but only for so many.
-  const std::size_t room = std::min(entries_.size() - ended_.size(), capacity_.entries / 10);
+  const std::size_t room = std::min(entries_.size() - ended_.size() - spared_.size(), capacity_.entries / 10);
   for (; ended_.size() + room > capacity_.entries; ended_.pop_front()) {
     Numbered& old = entries_.at(ended_.front());
     old.has_ended = false;
-    if (!may_evict(old)) continue;
-    const RequestKey request = key_of(old.reply.id);
-    if (old.reply.outcome != Outcome::unavailable)
-      evicted_.push_back({request ^ old.digest, old.reply.outcome, old.reply.refusal});
-    if (evicted_.size() > capacity_.outcomes) evicted_.pop_front();
-    evicted_tickets_.insert(old.ticket);
-    numbers_.erase({request, old.number});
-    maybe_pending_.erase(old.number);
-    unsaved_.insert(old.number);
-    entries_.erase(ended_.front());
+    tells_of_a_scene(old) ? void(spared_.insert(old.number)) : evict(old);
+    if (spared_.size() > kMostSpared) evict(entries_.at(spared_.extract(spared_.begin()).value()));
   }
+}
+
+void RequestLog::evict(const Numbered& old) {
+  if (!may_evict(old)) return;
+  const RequestKey request = key_of(old.reply.id);
+  const std::uint64_t number = old.number;
+  if (old.reply.outcome != Outcome::unavailable)
+    evicted_.push_back({request ^ old.digest, old.reply.outcome, old.reply.refusal});
+  if (evicted_.size() > capacity_.outcomes) evicted_.pop_front();
+  evicted_tickets_.insert(old.ticket);
+  numbers_.erase({request, number});
+  maybe_pending_.erase(number);
+  unsaved_.insert(number);
+  entries_.erase(number);
 }
 
 void RequestLog::evict_parts() {

@@ -121,6 +121,7 @@ class RequestLog {
   void note_if_ended(Numbered& entry);
   bool may_evict(const Numbered& entry) const;
   void evict_entries();
+  void evict(const Numbered& old);
   void evict_parts();
 
   Kind kind_;
@@ -130,6 +131,7 @@ class RequestLog {
   mutable std::set<std::uint64_t> maybe_pending_;
   std::deque<std::uint64_t> ended_;                               ///< in the order of their ends
   std::deque<std::pair<std::uint64_t, std::size_t>> with_parts_;  ///< likewise, each with how many it has
+  std::set<std::uint64_t> spared_;  ///< the last that tell of a scene, which stay beyond the capacity
   std::size_t parts_ = 0;
   std::deque<Evicted> evicted_;
   std::set<Ticket> evicted_tickets_;

@@ -94,6 +94,17 @@ bool leaves_alone(const proto::Op& op, const Mirror& mirror, const std::set<std:
   return std::ranges::none_of(outputs, [&](std::uint32_t it) { return it < set.size() && set[it]; });
 }
 
+/// A tone's time runs from the crew's command, and its receiver counts only from here. False if none is left.
+bool shorten_tones(proto::Op& op, Duration age) {
+  for (int each = 0; each < op.patch().edits_size(); ++each) {
+    const Duration length{op.patch().edits(each).tone().length()};
+    if (length == 0s) continue;
+    if (length <= age) return false;
+    op.mutable_patch()->mutable_edits(each)->mutable_tone()->set_length((length - age).count());
+  }
+  return true;
+}
+
 }  // namespace
 
 Reply Requests::submit(const Request& request, bool was_sent, const std::string& obstacle, LocalTime now) {
@@ -496,8 +507,14 @@ Reply Requests::queue(const Try& asked, const std::vector<Uid>& listed, Parts pa
   for (auto& [uid, op] : parts) {
     op.MergeFrom(common);
     if (op.has_at()) entry.reply.at = {op.at()};
+    const LocalTime given = asked.now - request.age;
+    if (late_unmutes_.is_overtaken(op, given, receivers_.at(uid), entry.time, asked.now))
+      set_ending(op, ending_of(Receipt::SUPERSEDED, "a later mute overtook it"));
+    late_unmutes_.note(op, given);
+    if (!shorten_tones(op, request.age))
+      set_ending(op, ending_of(Receipt::SUPERSEDED, "the tone could not be sounded within its time"));
     receivers_.enqueue(uid, std::move(op), is_vetted && receivers_.at(uid).has_been_live(), asked.now, first_tried,
-                       Given{asked.now - request.age, request.age_is_exact});
+                       Given{given, request.age_is_exact});
   }
   return outcomes_.add(std::move(entry), request.is_known_to_be_open(), asked.now);
 }

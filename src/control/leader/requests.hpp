@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "control/leader/intake.hpp"
+#include "control/leader/late_unmutes.hpp"
 #include "control/leader/outcomes.hpp"
 
 namespace corvane::control {
@@ -64,6 +65,7 @@ class Requests {
   ShowLeader& show_;
   Outcomes& outcomes_;
   Intake intake_;
+  LateUnmutes late_unmutes_;
 };
 
 }  // namespace corvane::control

@@ -295,7 +295,9 @@ Result<Applies::Proposal> Applies::propose(const ApplyShow& apply, std::uint64_t
   proto::ShowVersion version = child_of(running, revision.number, next->document, random);
   set_keepers(version, *next);
   // A file that names no sender leaves a feed the one that it had.
-  *version.mutable_feed_senders() = list_of(known_senders(running, context_.show));
+  *version.mutable_feed_senders() =
+      list_of(apply.kind == Kind::reset ? senders_after_reset(running, context_.show, *next)
+                                        : known_senders(running, context_.show));
   known.time ? version.set_accepted(media::sample_at(*known.time).n) : version.clear_accepted();
   for (const OtherVersion* fork : forks) {
     proto::ShowVersion parent = fork->value ? fork->value->version() : proto::ShowVersion{};

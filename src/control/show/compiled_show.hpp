@@ -36,6 +36,7 @@ struct ResampledFeed {
   std::string key;
   Uid device = 0;
   PerLeg<wire::Ipv4> named;  ///< its sender, where the show or the SDP gives that
+  std::string source{};      ///< where it comes from. Unlike `key`, that outlasts a reset
 };
 
 struct CompiledShow {

@@ -50,6 +50,18 @@ FeedSenders known_senders(const proto::ShowVersion& version, const CompiledShow&
   return known;
 }
 
+FeedSenders senders_after_reset(const proto::ShowVersion& version, const CompiledShow& show, const CompiledShow& next) {
+  const FeedSenders known = known_senders(version, show);
+  FeedSenders kept;
+  for (const ResampledFeed& feed : next.feeds) {
+    const auto same = std::ranges::find_if(show.feeds, [&](const ResampledFeed& it) {
+      return it.source == feed.source && it.device == feed.device && known.contains(it.key);
+    });
+    if (same != show.feeds.end()) kept[feed.key] = known.at(same->key);
+  }
+  return kept;
+}
+
 std::optional<FeedSenders> newly_learnt_senders(const proto::ShowVersion& version, const CompiledShow& show,
                                                 const BoxDirectory& boxes) {
   std::optional<FeedSenders> learnt;

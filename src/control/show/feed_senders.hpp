@@ -15,7 +15,10 @@ ListedSenders list_of(const FeedSenders& senders);
 /// For each feed of `show`: what the show names, and what `version` has learnt that agrees with it.
 FeedSenders known_senders(const proto::ShowVersion& version, const CompiledShow& show);
 
-/// The same with what the feeds' boxes have learnt since, if they have. No box overrules what the plant knows.
+/// The same, for the feeds of `next` that a reset has made of those.
+FeedSenders senders_after_reset(const proto::ShowVersion& version, const CompiledShow& show, const CompiledShow& next);
+
+/// known_senders() with what the feeds' boxes have learnt since, if they have. No box overrules what the plant knows.
 std::optional<FeedSenders> newly_learnt_senders(const proto::ShowVersion& version, const CompiledShow& show,
                                                 const BoxDirectory& boxes);
 
