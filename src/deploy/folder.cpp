@@ -220,7 +220,9 @@ Result<> check_renamed(const show::Show& show, const show::Machines& machines, c
   for (NodeId id = 0; id < show.nodes.size(); ++id) {
     const std::string& name = show.nodes[id].name;
     const auto home = earlier.homes.find(name);
-    if (home == earlier.homes.end() || home->second == name || earlier.installed.nodes[id].name == name) continue;
+    const bool is_renamed =
+        earlier.installed.nodes[id].name != name || std::ranges::count(earlier.former_names[id], name) > 0;
+    if (home == earlier.homes.end() || home->second == name || !is_renamed) continue;
     const auto holds_it = [&](const show::Machine& it) { return show::matches_any(it.holds, name); };
     if (is_listed(name) && is_listed(home->second) && std::ranges::none_of(machines.list, holds_it)) {
       return fail(

@@ -170,6 +170,13 @@ def test_a_swap_of_names_moves_no_node_to_the_rack_of_its_new_name(tmp_path):
     assert settings_on(tmp_path, "left")["name"] == "left"
 
 
+def test_nor_does_a_swap_back_to_the_first_names(tmp_path):
+    deployed(tmp_path, with_amplifiers(tmp_path, 'name = "left"', 'name = "right"'), racks_left_and_right())
+    deployed(tmp_path, with_amplifiers(tmp_path, 'name = "b", was = "left"', 'name = "a", was = "right"'), racks_left_and_right("a", "b"))
+    back = with_amplifiers(tmp_path, 'name = "left", was = "b"', 'name = "right", was = "a"')
+    assert "its disk is on the machine right" in deploy(tmp_path, back, racks_left_and_right()).stderr
+
+
 def test_a_node_returns_to_the_rack_of_its_name_when_no_other_holds_it(tmp_path):
     for held, on_the_left in ((), "left"), (("right", "left"), "right"), ((), "left"):
         deployed(tmp_path, with_amplifiers(tmp_path, 'name = "left"', 'name = "right"'), racks_left_and_right(*held))

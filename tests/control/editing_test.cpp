@@ -34,6 +34,18 @@ TEST_F(Editing, AnApplyThatOnlyDelaysAFilesRouteNeedsNoConsentAndKeepsTheCrewsSo
   EXPECT_EQ(playing(0), (Feeds{{{0, 1}, 3, 1, 96}, {{1, 1}, 0, 1, 96}}));
 }
 
+TEST_F(Editing, AnUnmuteWaitsUntilAStreamsFormerFileOrInputHasPlayedOut) {
+  const auto mute = [](int value) { return Patch{.settings = {{rack(0), 0, {}, Setting::mute, value}}}; };
+  ask(Edit{.verb = Verb::delay, .receiver = rack(0), .output = 0, .channels = 2, .delay_samples = 48'000}, 2s);
+  ask(mute(1));
+  const Blob file = model.edited_file([](Plant& plant) { plant.streams[0].source.stream.ssrc_salt ^= 0x100; });
+  ask(ApplyShow{file}, 200ms);
+  const Reply unmute = ask(mute(0), 300ms);
+  EXPECT_EQ(model.node(0).settings[0][Setting::mute], 1);
+  EXPECT_EQ(outcome_after(3s, unmute), Outcome::acknowledged);
+  EXPECT_EQ(model.node(0).settings[0][Setting::mute], 0);
+}
+
 TEST_F(Editing, AnApplyOfADevicesDelayWaitsForTheCrewsRoutesToHaveIt) {
   ask(ApplyShow{model.edited_file([](Plant& plant) { plant.devices[0].feeds.clear(); })}, 2s);
   ask(add(0, 4, 1));

@@ -438,6 +438,37 @@ TEST_F(WithKeepersAway, TheStoreTellsTheNextLeaderThatTheEarlierVersionsSpareTha
   EXPECT_EQ(playing(0), (Feeds{stereo(0, 0)}));
 }
 
+TEST_F(WithKeepersAway, AMuteForAnAbsentRackOutlastsTheLaterShowThatTheyBring) {
+  ASSERT_EQ(ask(removal).outcome, Outcome::acknowledged);
+  cut({0, 1, 2, 3, 4});
+  reboot_with(model.controller(), old_store);
+  model.run_for(3s);
+  const Reply mute = ask(Patch{.settings = {{rack(0), 0, {}, Setting::mute, 1}}});
+  ASSERT_EQ(mute.outcome, Outcome::pending) << mute.reason;
+  cut({1, 2, 3, 4}, false);
+  model.run_for(5s);
+  heal();
+  EXPECT_EQ(model.node(0).settings[0][Setting::mute], 1);
+  EXPECT_EQ(desk().reply(mute.id).value().outcome, Outcome::acknowledged);
+}
+
+TEST_F(WithKeepersAway, ADelayOfZeroThatFollowsTheirPendingApplyStands) {
+  for (const bool is_the_devices : {false, true}) {
+    cut({2, 3});
+    const Reply applied = ask(ApplyShow{model.edited_file([&](Plant& it) {
+      if (is_the_devices) it.devices[1].delay_samples = 96;
+      it.devices[is_the_devices].feeds[0].delay_samples = 96;
+    })});
+    ASSERT_EQ(applied.outcome, Outcome::pending);
+    Request zero =
+        request(Edit{.verb = Verb::delay, .receiver = rack(is_the_devices), .channels = 2, .delay_samples = 0});
+    ask(zero);
+    heal();
+    EXPECT_EQ(retry(zero).outcome, Outcome::acknowledged);
+    EXPECT_EQ(playing(is_the_devices), Feeds{stereo(0, 0)}) << is_the_devices;
+  }
+}
+
 TEST_F(WithKeepersAway, ARefusalThatWaitsForThemSaysSoAndGivesItsReason) {
   cut({2, 3});
   const Reply reply = ask(ApplyShow{.switched_off = {"*"}, .mistake = "line 3 is wrong"}, 100ms);

@@ -24,6 +24,16 @@ bool brings_foreign_source(const Mailbox& mailbox) {
   });
 }
 
+/// Those that this leader has accepted. They hold under any show.
+std::vector<Mailbox::Entry> own_mutes_in(const Mailbox& mailbox) {
+  std::vector<Mailbox::Entry> mutes;
+  for (const auto& [number, entry] : mailbox.entries()) {
+    if (!entry.inherited && is_of_mutes(entry.op) && std::ranges::all_of(entry.op.patch().edits(), &proto::Edit::value))
+      mutes.push_back(entry);
+  }
+  return mutes;
+}
+
 }  // namespace
 
 Receivers::Receivers(const Plant& plant, KeyServer& sender, std::vector<Event>& events, Listener& listener, Life life)
@@ -73,6 +83,7 @@ void Receivers::follow(const StoredShow& show, bool is_founded, bool is_from_nod
     const bool is_stale = is_new || is_from_nodes || version_.is_of_another_file(mirror.mailbox());
     if (may_have_forked && !is_stale)
       to_queue_again[device.uid] = mirror.mailbox().entries_for_any_show(mirror.table().outputs());
+    if (is_stale) to_queue_again[device.uid] = own_mutes_in(mirror.mailbox());
     if (is_stale || may_have_forked) has_forgotten |= mirror.forget_all();
     links_.note_device(mirror, device);
     mirror.follow(device);

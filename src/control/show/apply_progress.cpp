@@ -48,7 +48,9 @@ std::string silence_waits_for(const proto::ShowReceipt& apply, const proto::Appl
   if (is_heard && !mirror->second.link().status().value().playing.empty()) return "it has not fallen silent yet";
   if (has_left(apply, part, facts)) return {};
   const Box* box = facts.boxes.box_of(part.receiver());
-  if (is_heard || (box && box->is_in_reach(facts.now))) return "it has not saved its removal yet";
+  // A box on a fork is sent nothing, and with a retired key it does not even show as one.
+  if (is_heard || (box && box->is_in_reach(facts.now)))
+    return "it has not saved its removal yet; should that last, switch it off, and " + if_it_is_off(part);
   const PerLeg<std::uint64_t> cards{box ? box->report.red_card() : 0, box ? box->report.blue_card() : 0};
   if (is_said_to_be_off(apply, part, member) || outlet.has_stopped(part.receiver(), cards)) return {};
   return "it may play on until it is reached; " + if_it_is_off(part);

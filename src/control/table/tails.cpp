@@ -8,6 +8,8 @@ namespace {
 /// A route ends with a whole packet, and a foreign stream's may be this long.
 constexpr Duration kLongestPacket = 20ms;
 
+std::uint64_t origin_of(const media::Stream& stream) { return std::uint64_t{stream.sender} << 32 | stream.ssrc_salt; }
+
 }  // namespace
 
 bool Tails::loses_any(const Sources& old, const Sources& next) {
@@ -22,7 +24,7 @@ void Tails::note_table(const Table& table) {
   for (Output& output : outputs_) {
     for (Channel& channel : output.sources) {
       const Source* source = channel.stream != 0 ? table.source(channel.stream) : nullptr;
-      channel.is_moved = source != nullptr && source->stream.sender != channel.sender;
+      channel.is_moved = source != nullptr && origin_of(source->stream) != channel.origin;
     }
   }
 }
@@ -46,9 +48,9 @@ void Tails::note_patch(std::span<const media::Route> routes) {
     next.resize(std::max(next.size(), std::size_t{route.output} + route.channels));
     for (std::uint32_t each = 0; each < route.channels; ++each) {
       Output& output = next[route.output + each];
-      output.sources[0] = {stream_key(route.stream), route.first_channel + each, route.stream.sender};
+      output.sources[0] = {stream_key(route.stream), route.first_channel + each, origin_of(route.stream)};
       if (const auto& backup = route.backup)
-        output.sources[1] = {stream_key(backup->stream), backup->first_channel + each, backup->stream.sender,
+        output.sources[1] = {stream_key(backup->stream), backup->first_channel + each, origin_of(backup->stream),
                              backup->is_selected};
       output.delay = Duration{1s} * route.delay_samples / media::kSampleRate;
     }

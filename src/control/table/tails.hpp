@@ -33,9 +33,9 @@ class Tails {
   struct Channel {
     StreamKey stream = 0;
     std::uint32_t number = 0;
-    Uid sender = 0;
+    std::uint64_t origin = 0;         ///< its sender, and the salt that changes with its file or its inputs
     bool is_selected_backup = false;  ///< a revert takes its sound away, though the route keeps it
-    bool is_moved = false;            ///< the table gives the stream another sender
+    bool is_moved = false;            ///< the table gives the stream another origin
   };
   /// Of a route's first source, and of its backup.
   using Sources = std::array<Channel, 2>;
