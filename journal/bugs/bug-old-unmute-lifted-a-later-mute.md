@@ -1,6 +1,6 @@
 # A delayed unmute lifted a later mute that the rack had no date for
 
-**Seen.** An unmute from a laptop that was off the network was acknowledged over a later mute, if the rack had restarted in between, or if the mute had come with another setting.
+**Seen.** An unmute from a laptop that was off the network was acknowledged over a later mute, if the rack had restarted in between, if a new leader had delivered the mute, or if the mute had come with another setting.
 
 **Found by.** An independent test.
 
