@@ -153,6 +153,8 @@ LocalTime MediaEngine::run() {
     if (!senders_.empty()) batch_.begin_turn(clock.now());
     for (const auto& running : senders_) {
       due = std::min(due, send_due(*running, clock.now()));
+      if (running->left_until != 0) [[unlikely]]
+        due = std::min(due, await_standby(*running, clock.now()));
       batch_.end_period();
     }
     batch_.flush();
@@ -197,14 +199,22 @@ ShowTime MediaEngine::send_due(Running& running, ShowTime now) {
     }
     return sender.due(now - delay);
   };
+  const bool claims = running.progress && SentPackets::patience(sender) > 0ns;
   while (const auto packet = next_due()) {
     if (sender.is_behind(now + head_start) &&
         !sender.keeps_up(converters_.read_clock().value_or(now) + head_start, capture_delay))
       continue;
     if (const auto first = sender.take_first_of_skip()) [[unlikely]]
       batch_.send(running.sending, *first, sender.tell(player_.clock().renumbering()));
+    if (claims && !running.progress->claim(*packet)) [[unlikely]] {
+      if (std::exchange(running.left_until, *packet + 1) == 0) running.left_from = *packet;
+      sender.leave_out();
+      continue;
+    }
     media::Meter* meter = meters_inputs_.get() ? running.meter.get() : nullptr;
-    if (batch_.send(running.sending, *packet, sender.tell(player_.clock().renumbering()), meter)) {
+    const bool is_sent = batch_.send(running.sending, *packet, sender.tell(player_.clock().renumbering()), meter);
+    if (!is_sent && claims) running.progress->release(*packet);
+    if (is_sent) {
       sender.sent();
     } else if (const auto& feed = running.sending.feed) {
       const auto content =
@@ -217,6 +227,8 @@ ShowTime MediaEngine::send_due(Running& running, ShowTime now) {
     } else {
       return capture_delay > 0ns ? now + kCardBurst : sender.next_time() - head_start;
     }
+    if (running.left_until != 0) [[unlikely]]
+      send_what_was_left(running);
     if (!sender.info().is_first) batch_.add(running.progress, *packet);
   }
   while (const auto packet = sender.take_skipped(now)) {
@@ -230,6 +242,24 @@ ShowTime MediaEngine::send_due(Running& running, ShowTime now) {
   return threads_ == media::Threads::one ? due : turn_to_send(running.sending, due);
 }
 
+void MediaEngine::send_what_was_left(Running& running) {
+  media::Sender& sender = running.sending.sender;
+  batch_.send_again(running.sending, sender.info(), *running.progress, running.left_from,
+                    std::exchange(running.left_until, 0), sender.tell(player_.clock().renumbering()));
+}
+
+/// Returns when to look again at the packets that the standby has claimed.
+ShowTime MediaEngine::await_standby(Running& running, ShowTime now) {
+  const media::Sender& sender = running.sending.sender;
+  const media::PacketNumber until = running.left_until;
+  const ShowTime ends = sender.packetiser().cadence().send_time(until - 1) +
+                        converters_.capture_delay(sender.stream()) + SentPackets::patience(sender);
+  if (now < ends && running.progress->next.get() < until) return ends;
+  send_what_was_left(running);
+  batch_.add(running.progress, until - 1);
+  return ShowTime::never();
+}
+
 ShowTime MediaEngine::next_on_grid(ShowTime due) const {
   const media::MediaClock& clock = player_.clock();
   const LocalTime earliest = std::max(clock.count().local_time(due), clock.local_now() + platform::kEarlyWake);
@@ -237,11 +267,11 @@ ShowTime MediaEngine::next_on_grid(ShowTime due) const {
 }
 
 media::HandOver MediaEngine::play(media::Block block) {
+  // Meters come before any mute, and a block that a sound card refuses may still sound on the outputs that it has.
+  if (meters_outputs_.get()) block.meter->measure(block);
   if (player_.clock().now() >= withholds_from_) return media::HandOver::muted;
   block.unlocked |= player_.clock().is_unlocked() || player_.clock().is_off_course();
   least_margin_ = std::min(least_margin_, block.fire_time() - player_.clock().now() + waited_);
-  // A block that a sound card refuses may still sound on the outputs that the card has.
-  if (meters_outputs_.get() && muted_ != true) block.meter->measure(block);
   if (!converters_.play(block)) return media::HandOver::too_late;
   return media::HandOver::played;
 }

@@ -74,6 +74,8 @@ class MediaEngine final : public platform::MediaTask, private media::PlayerActio
   void publish();
   bool is_of_a_feed(Leg leg, const wire::Datagram& datagram, LocalTime arrived);
   ShowTime send_due(Running& running, ShowTime now);
+  void send_what_was_left(Running& running);
+  ShowTime await_standby(Running& running, ShowTime now);
   ShowTime next_on_grid(ShowTime due) const;
 
   media::HandOver play(media::Block block) override;

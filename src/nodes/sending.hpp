@@ -30,7 +30,29 @@ struct Sending {
 
 /// How far the two lanes have got with a stream.
 struct SentPackets {
-  Shared<media::PacketNumber> next;  ///< the first that neither lane has sent. Zero until the first lane has begun
+  /// How long a lane leaves a packet to the other, which has begun to send it. It then sends it too, but after its
+  /// successor: ffmpeg plays a packet that comes twice in a row, and drops one that it has passed. Zero if the latency
+  /// has no room for that wait, and then nothing is claimed. See journal/claiming-a-packet.md.
+  static Duration patience(const media::Sender& sender) {
+    const auto* audio = std::get_if<media::AudioFormat>(&sender.stream().format);
+    const Duration wait = sender.latencies().shortest / 6;
+    return audio != nullptr && wait * media::kSampleRate > 1s * audio->samples_per_packet ? wait : 0ns;
+  }
+
+  /// False if a lane has begun to send it.
+  bool claim(media::PacketNumber packet) {
+    media::PacketNumber seen = begun.get();
+    return seen <= packet && begun.replace(seen, packet + 1);
+  }
+
+  /// It could not be captured yet.
+  void release(media::PacketNumber packet) {
+    media::PacketNumber own = packet + 1;
+    begun.replace(own, packet);
+  }
+
+  Shared<media::PacketNumber> begun;  ///< the first that neither lane has claimed
+  Shared<media::PacketNumber> next;   ///< the first that neither lane has sent. Zero until the first lane has begun
   Shared<media::PacketNumber> skipped_until;  ///< the end of the standby's last skip. It is raised before `next` is
 };
 using SendProgress = std::shared_ptr<SentPackets>;
@@ -56,6 +78,13 @@ class SendBatch {
   }
   bool send(const Sending& sending, const media::SenderInfo& info, media::PacketNumber packet,
             const media::Renumbering& renumbering, media::Meter* meter = nullptr);
+
+  /// Those packets `from` one `until` another that the other lane has claimed, and has still not said that it has sent.
+  void send_again(const Sending& sending, const media::SenderInfo& info, const SentPackets& progress,
+                  media::PacketNumber from, media::PacketNumber until, const media::Renumbering& renumbering) {
+    for (media::PacketNumber packet = std::max(from, progress.next.get()); packet < until; ++packet)
+      send(sending, info, packet, renumbering);
+  }
 
   /// `packet` has been sent or left out. `progress` may be null, and must last until flush().
   void add(const SendProgress& progress, media::PacketNumber packet) {

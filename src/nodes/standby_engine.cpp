@@ -53,6 +53,7 @@ LocalTime StandbyEngine::run() {
   if (!clock.is_set() || (streams_.get().empty() && !player_.has_streams())) return LocalTime::never();
   // To send beside a first lane that is only busy would put the same packets on the cable twice.
   bool is_first_lane_busy = false;
+  look_again_in_ = interval();
   for (const Stream& stream : streams_.get()) {
     is_first_lane_busy = abs(clock.now() - first_lanes_batch_.last_full().get()) < kOverdue ||
                          abs(clock.now() - first_lanes_batch_.last_turn().get()) < patience() - kOverdue;
@@ -63,7 +64,7 @@ LocalTime StandbyEngine::run() {
   if (std::exchange(has_covered_, false) &&
       std::exchange(takeover_ends_, clock.local_now() + kSameTakeover) < clock.local_now())
     takeovers_.add(1);
-  return clock.local_now() + (is_first_lane_busy ? std::max(interval() / 2, kOverdue) : interval());
+  return clock.local_now() + (is_first_lane_busy ? std::max(interval() / 2, kOverdue) : look_again_in_);
 }
 
 /// How long ago the first lane last had to send the stream, beyond patience().
@@ -97,14 +98,42 @@ void StandbyEngine::send_overdue(const Stream& stream, ShowTime now) {
   const ShowTime until = std::min(overdue - platform_.converters().capture_delay(sender.stream()),
                                   cadence.send_time(packet) + 2 * std::max<Duration>(interval(), 1ms));
   media::Meter* meter = modes_.meters_inputs.get() ? stream.meter.get() : nullptr;
+  const bool claims = SentPackets::patience(sender) > 0ns;
   while (cadence.send_time(packet) <= until) {
-    if (!batch_.send(stream.sending, info, packet, renumbering, meter) &&
-        (stream.sending.feed || !platform_.converters().has_lost_capture()))
+    if (claims && !stream.progress->claim(packet)) {
+      has_covered_ |= pass_claimed(stream, info, renumbering, packet, now);
       return;
+    }
+    if (!batch_.send(stream.sending, info, packet, renumbering, meter) &&
+        (stream.sending.feed || !platform_.converters().has_lost_capture())) {
+      if (claims) stream.progress->release(packet);
+      return;
+    }
     has_covered_ = true;
     batch_.add(stream.progress, packet);
     packet = std::max(packet + 1, stream.progress->next.get());
   }
+}
+
+/// For packets that the first lane has begun to send. True if it has sent them.
+bool StandbyEngine::pass_claimed(const Stream& stream, const media::SenderInfo& info,
+                                 const media::Renumbering& renumbering, media::PacketNumber from, ShowTime now) {
+  const media::Sender& sender = stream.sending.sender;
+  const media::Cadence& cadence = sender.packetiser().cadence();
+  SentPackets& progress = *stream.progress;
+  const media::PacketNumber fresh = progress.begun.get();
+  const ShowTime captured = now - platform_.converters().capture_delay(sender.stream());
+  bool has_passed = cadence.send_time(fresh) <= captured && progress.claim(fresh);
+  if (has_passed && !batch_.send(stream.sending, info, fresh, renumbering)) {
+    progress.release(fresh);
+    has_passed = false;
+  }
+  const Duration left = cadence.send_time(fresh - 1) + SentPackets::patience(sender) - captured;
+  look_again_in_ = std::min(look_again_in_, has_passed || left <= 0ns ? kOverdue : left);
+  if (!has_passed && left > 0ns) return false;
+  batch_.send_again(stream.sending, info, progress, from, fresh, renumbering);
+  batch_.add(stream.progress, has_passed ? fresh : fresh - 1);
+  return true;
 }
 
 media::HandOver StandbyEngine::play(media::Block block) {

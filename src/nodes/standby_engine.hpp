@@ -14,6 +14,8 @@ class StandbyEngine final : public platform::MediaTask, private media::StandbyPl
     Sending sending;
     SendProgress progress;
     std::shared_ptr<media::Meter> meter{};  ///< of audio
+    media::PacketNumber left_from = 0;      ///< what the first lane has left to the standby, and has yet to see sent
+    media::PacketNumber left_until = 0;
   };
 
   /// Control's switches, which both lanes obey.
@@ -52,6 +54,8 @@ class StandbyEngine final : public platform::MediaTask, private media::StandbyPl
   media::HandOver play(media::Block block) override;
   bool is_metered() const override { return modes_.meters_outputs.get(); }
   void send_overdue(const Stream& stream, ShowTime now);
+  bool pass_claimed(const Stream& stream, const media::SenderInfo& info, const media::Renumbering& renumbering,
+                    media::PacketNumber from, ShowTime now);
   Duration first_lanes_wait(const Sending& sending, ShowTime now) const;
   Duration latency() const;
   Duration interval() const;
@@ -65,6 +69,7 @@ class StandbyEngine final : public platform::MediaTask, private media::StandbyPl
   Relaxed<Duration> latency_;
   Relaxed<std::uint64_t> takeovers_;
   bool has_covered_ = false;  ///< in this turn
+  Duration look_again_in_{};
   LocalTime takeover_ends_;
   platform::WakeGrid grid_;
   media::StandbyPlayer player_;

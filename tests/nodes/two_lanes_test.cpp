@@ -228,6 +228,23 @@ TEST(AStandby, MetersWhatItPlaysAndSends) {
   }
 }
 
+TEST(AFirstLane, MetersOutputsThatAreMutedForWantOfLock) {
+  TwoLaneDevice device(1);
+  device.engine().meter_outputs(true);
+  device.engine().set_mutes_when_unlocked(true);
+  std::vector<media::Reading> outputs;
+  for (int tick = 0; tick < 1000; ++tick, device.tick()) {
+    if (tick < 200) device.run_control(device.patches.empty() ? std::optional<Duration>(5ms) : std::nullopt, false);
+    if (tick == 200) device.engine().receiver().set_clock({}, device.now(), {}, {.unlocked_from = kNoon});
+    if (tick == 600) device.engine().receiver().take_readings(outputs, false);
+    device.run_lane(0);
+  }
+  outputs.clear();
+  device.engine().receiver().take_readings(outputs, false);
+  ASSERT_FALSE(outputs.empty());
+  EXPECT_GT(outputs.front().peaks.front(), 0);
+}
+
 TEST(AStandby, SendsThePacketsThatFollowOneWhoseCaptureWasLost) {
   struct Card final : QuietPlatform, media::ReceiverActions {
     bool capture(const media::Stream& /*stream*/, media::PacketNumber packet, MutableBytes /*content*/) override {
