@@ -166,8 +166,8 @@ void JackPorts::connect(const WantedPorts& wanted) {
     const auto old = joined_.find(port);
     if (!input || (old != joined_.end() && old->second == *input)) continue;
     const char* name = jack_port_name(inputs_[port]);
-    if (old != joined_.end() && old->second < captures.size())
-      jack_disconnect(client_.get(), captures[old->second].c_str(), name);
+    // The crew may have moved it meanwhile, and JACK would sum the two.
+    if (old != joined_.end()) jack_port_disconnect(client_.get(), inputs_[port]);
     joined_[port] = *input;
     input_connections_[port].forget_all();
     if (*input < card_channels(JackPortIsOutput, *input + 1).size()) {

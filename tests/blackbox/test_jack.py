@@ -351,8 +351,9 @@ def start_amp_that_will_grow(hall):
     amp = machines["amp"].start_node("device", show, "--jack", "--connect", "--verbose", "--disk", hall.folder / "amp")
     amp.await_line("plays tone")
 
-    def grow():
-        machines["control"].run(CORVANE, "show", "apply", as_file(after, hall.folder / "after.toml"))
+    def grow(of_talk=""):
+        grown = after.replace('from = "amp"', 'from = "amp"' + of_talk)
+        machines["control"].run(CORVANE, "show", "apply", as_file(grown, hall.folder / "after.toml"))
         amp.await_line("JACK now has 1 inputs and 2 outputs")
 
     return amp, grow, lambda: machines["control"].run(CORVANE, "status").stdout
@@ -385,6 +386,19 @@ def test_ports_that_an_apply_adds_go_to_the_card_that_replaced_the_first(hall):
     amp.await_line("amp:output_1 has its sound card")
     grow()
     assert peers_of(hall, "amp:output_2", "amp:talk_1") == [["other:out_2"], ["other:in_1"]]
+
+
+def test_an_apply_that_moves_a_card_input_parts_the_one_that_the_crew_had_joined(hall):
+    start_jackd(hall, inputs=0, outputs=0)
+    plug_card(hall)
+    amp, grow, _ = start_amp_that_will_grow(hall)
+    plug_card(hall, "headset")
+    grow()
+    assert hall.run("jack_disconnect", "card:in_1", "amp:talk_1").returncode == 0
+    assert hall.run("jack_connect", "headset:in_1", "amp:talk_1").returncode == 0
+    grow(', card_inputs = "2"')
+    amp.await_that(lambda: "card:in_2" in peers_of(hall, "amp:talk_1")[0])
+    assert peers_of(hall, "amp:talk_1") == [["card:in_2"]]
 
 
 def test_ports_that_an_apply_adds_go_to_the_same_card_though_another_is_now_listed_first(hall):
