@@ -34,7 +34,7 @@ The same shape came with rare loss: a stream that had lost nothing by chance cle
 | Show log | `gap-end-unknown`, when a receiver is lost or restarts before a status has shown the end. To tell gaps more often would cost statuses just when a dead desk silences hundreds of racks. A controller that restarts at that moment writes none. |
 | `corvane check` | An end with no clean stop is a hole, so a copy made during the show holds nothing. Starts in one folder keep their numbers' order, since a calendar can be set back. Others are ordered by time. |
 | A stream that is added live | Its sender left out `captured` for any stream that its first show lacked. The name goes into the segment's header, since a record holds no text and a new segment for each name would cost 8 KiB. |
-| The wait for a table | Once it passes 0.5 s it is reported from the first moment with show time. A shorter one is a start, and no gap. |
+| The wait for a table | Once it passes 0.5 s it is reported from the first moment with show time. A shorter one was a start, and no gap, [until later](bugs/bug-short-wait-for-a-table-was-unreported.md). |
 | `late` | Left out of the reply to any edit of the show. To know it, each box would have to report when each version reached it. |
 | `what-if` | `uncertain` for a wide route whose other source lacks an input, since the receiver does not say which. |
 | The console's search | A stream's or a zone's whole name comes before part of a receiver's. To take all matches together would mute `box-drums` along with the outputs that play `drums`. |

@@ -85,6 +85,24 @@ def test_a_stream_plays_through_an_apply_that_moves_its_card_inputs(tmp_path):
     should(holes_in(played(run)) == 0, holes_in(played(run)))
 
 
+@is_open
+def test_a_failover_outlasts_a_change_of_delay_within_a_latency_of_the_failure(tmp_path):
+    show = 'latency = "2s"\n' + SHOW.replace('to = ["amp", "wedge"]', 'backup = "spare", to = "amp"')
+    show = show.replace('from = "desk" }', 'from = "desk" }, { name = "spare", from = "wedge" }')
+    freeze = '{ at = "6s", for = "2.6s", do = "freeze", node = "desk" }'
+    delay = '{ at = "4s", in = "3.3s", do = "delay-route", node = "amp", output = 1, delay = "10ms" }'
+    plain, changed = (records(night(tmp_path / name, show, 14, freeze, *more), "amp", "played", 12)[-1][4] for name, *more in (["plain"], ["changed", delay]))
+    assert plain == "1"
+    should(changed == plain, "the failed desk is back on air")
+
+
+def test_a_rack_reports_even_a_short_wait_for_its_table(tmp_path):
+    run = night(tmp_path, SHOW, 8, RESTART, '{ at = "5s", for = "0.8s", do = "cut", node = "amp", traffic = "control" }')
+    with_time = first_packet_with_show_time(run, 5.3)
+    assert 250 < min(played(run, 5.3)) - with_time < 500
+    assert min(reported(run, 5.3)) - with_time < 10
+
+
 def test_a_rack_that_hears_a_controller_plays_as_soon_as_it_has_show_time(tmp_path):
     run = night(tmp_path, SHOW, 8, RESTART)
     assert min(played(run, 5.3)) - first_packet_with_show_time(run, 5.3) < 10

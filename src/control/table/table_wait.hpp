@@ -13,8 +13,9 @@ namespace corvane::control {
 /// or of the one that it loses before that has played.
 class TableWait {
  public:
-  /// A device owes its routes once it has had show time for this long. If they come later, the whole wait is a gap.
-  static constexpr Duration kStartUp = 500ms;
+  /// If a device's routes come later than this after its show time, the whole wait is a gap. Otherwise a route may then
+  /// wait for media::kRoutePatience unreported, and the two together must stay under half a second.
+  static constexpr Duration kStartUp = 250ms;
 
   explicit TableWait(Playout& playout) : playout_(playout) {}
 
