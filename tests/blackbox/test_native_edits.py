@@ -101,7 +101,8 @@ def test_a_sender_with_no_show_file_follows_its_wav_to_another_folder_unless_tha
     plant.await_noise(amp, "amp", plant.noise)
 
     def take(night):
-        done = plant.ask("show", verb, hall.folder / night / "show.toml", "--wait", hall.pace.limit(30))
+        aside = ("--export-to", hall.folder) * (verb == "reset")
+        done = plant.ask("show", verb, hall.folder / night / "show.toml", *aside, "--wait", hall.pace.limit(30))
         assert done.returncode == 0, done.stdout + done.stderr
         return re.search('wav = "(.*)"', plant.ask("route", "export").stdout)[1]
 
