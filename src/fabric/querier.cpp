@@ -19,7 +19,7 @@ bool Querier::on_report(const wire::IgmpMessage& report, LocalTime now) {
   bool all_taken = true;
   report.for_each([&](wire::Membership membership, bool wanted) {
     if (wanted) {
-      all_taken &= on_join(membership, !report.challenge(), now);
+      all_taken &= on_join(membership, report, now);
     } else {
       on_leave(membership, report.challenge().value_or(wire::kNoChallenge));
     }
@@ -27,17 +27,22 @@ bool Querier::on_report(const wire::IgmpMessage& report, LocalTime now) {
   return all_taken;
 }
 
-bool Querier::on_join(wire::Membership membership, bool guest, LocalTime now) {
+bool Querier::on_join(wire::Membership membership, const wire::IgmpMessage& report, LocalTime now) {
   if (members_.size() >= room_ && !members_.contains(membership)) return false;
-  const Member member{.review = {now + (guest ? kGuestSilence : kSilence)}, .guest = guest};
+  const auto [found, is_new] = members_.try_emplace(membership);
+  Member& member = found->second;
+  const bool guest = !report.challenge();
+  member = {.review = {now + (guest ? kGuestSilence : kSilence)},
+            .guest = guest,
+            .answers_slowly = guest && (member.answers_slowly || report.is_report_of_version_1())};
   review_due_ = std::min(review_due_, member.review.due);
-  if (members_.insert_or_assign(membership, member).second) listener_.on_membership(port_, membership, true);
+  if (is_new) listener_.on_membership(port_, membership, true);
   return true;
 }
 
 void Querier::on_leave(wire::Membership membership, wire::Challenge answering) {
   const auto found = members_.find(membership);
-  if (found == members_.end()) return;
+  if (found == members_.end() || found->second.answers_slowly) return;
   Member& member = found->second;
   if (member.doubt == wire::kNoChallenge) {
     member.review.due = review_due_ = kAtOnce;

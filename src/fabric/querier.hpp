@@ -39,9 +39,13 @@ class Querier {
     Backoff review;                              ///< when to doubt it, or to ask again
     wire::Challenge doubt = wire::kNoChallenge;  ///< raised since the last join that was heard
     bool guest = false;
+
+    /// A host with IGMPv1 has joined, which may take 10 s to answer, so no leave counts (RFC 3376, 7.3.2). That lasts
+    /// as long as the membership, since a neighbour's quicker reports suppress its own.
+    bool answers_slowly = false;
   };
 
-  bool on_join(wire::Membership membership, bool guest, LocalTime now);
+  bool on_join(wire::Membership membership, const wire::IgmpMessage& report, LocalTime now);
   void on_leave(wire::Membership membership, wire::Challenge answering);
   void review(LocalTime now);
   void ask(wire::Membership about, wire::Challenge challenge);

@@ -5,6 +5,7 @@
 
 #include "base/random.hpp"
 #include "timing/limits.hpp"
+#include "wire/ethernet.hpp"
 
 namespace corvane::timing {
 namespace {
@@ -13,6 +14,7 @@ namespace ptp = wire::ptp;
 
 constexpr std::size_t kPassages = 4096;
 constexpr std::size_t kBucket = 16;
+constexpr std::size_t kFlagsAt = 6;
 constexpr std::size_t kCorrectionAt = 8;
 
 /// Residence is timed on a free-running oscillator, which may be 40 ppm from the leader's. That is 120 ns of this.
@@ -34,8 +36,10 @@ bool TransparentClock::on_message(PortId port, const wire::Datagram& datagram, L
     take_report({message->target, message->sequence, ptp::Type::delay_req, port}, datagram);
     return true;
   }
-  // A one-step Sync has no Follow_Up to carry its residence, and uncorrected it would mislead.
-  if (type == ptp::Type::sync && (message->flags & ptp::kTwoStep) == 0) return true;
+  if (type == ptp::Type::sync && (message->flags & ptp::kTwoStep) == 0) {
+    pass_in_two_steps(port, *message, datagram, arrived);
+    return true;
+  }
   if (type == ptp::Type::sync) ports_[port].heard_sync = arrived;
 
   for (PortId egress = 0; egress < ports_.size(); ++egress) {
@@ -52,6 +56,23 @@ bool TransparentClock::on_message(PortId port, const wire::Datagram& datagram, L
     }
   }
   return true;
+}
+
+// IEEE 1588-2008, 11.5.2.2: its residence needs a Follow_Up, so this clock makes one.
+void TransparentClock::pass_in_two_steps(PortId port, ptp::Message sync, wire::Datagram datagram, LocalTime arrived) {
+  wire::FrameBuffer buffer;
+  copy_bytes(datagram.payload, buffer.data());
+  store_be<std::uint16_t>(&buffer[kFlagsAt], sync.flags | ptp::kTwoStep);
+  datagram.payload = Bytes(buffer).first(datagram.payload.size());
+  on_message(port, datagram, arrived);
+
+  sync.type = ptp::Type::follow_up;
+  sync.correction = 0;  // the Sync keeps its own
+  ByteWriter out(buffer);
+  ptp::begin(out, sync);
+  datagram.payload = ptp::finish(out);
+  datagram.source.port = datagram.destination.port = ptp::kGeneralPort;
+  on_message(port, datagram, arrived);
 }
 
 // A copy is not passed on, or the far end might match one copy's arrival with the other's residence.

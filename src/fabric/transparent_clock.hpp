@@ -47,6 +47,7 @@ class TransparentClock {
     std::optional<LocalTime> heard_sync;
   };
 
+  void pass_in_two_steps(PortId port, wire::ptp::Message sync, wire::Datagram datagram, LocalTime arrived);
   void pass_event(const Key& key, PortId ingress, const wire::Datagram& datagram, LocalTime arrived);
   void take_report(const Key& key, const wire::Datagram& datagram);
   void send_report(Passage& passage);

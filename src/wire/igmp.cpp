@@ -92,6 +92,8 @@ std::optional<IgmpMessage> IgmpMessage::parse(Bytes bytes) {
   return IgmpMessage(bytes, kind, read_challenge(bytes[8], bytes.subspan(end)));
 }
 
+bool IgmpMessage::is_report_of_version_1() const { return bytes_[0] == kReportV1; }
+
 void IgmpMessage::walk(Listener& listener) const {
   const Ipv4 group = address_at(&bytes_[4]);
   if (bytes_[0] == kReport) {

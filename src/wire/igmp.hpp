@@ -40,6 +40,8 @@ class IgmpMessage {
 
   Kind kind() const { return kind_; }
 
+  bool is_report_of_version_1() const;
+
   /// Empty unless the sender is one of ours.
   std::optional<Challenge> challenge() const { return challenge_; }
 

@@ -190,6 +190,22 @@ TEST_F(Membership, AGuestsLeaveTakesEffectOnceItsQueriesGoUnanswered) {
   EXPECT_THAT(tree.send(kBox, stream(0)), ElementsAre(kStage));
 }
 
+TEST_F(Membership, ANeighboursLeaveCostsAGuestWithIgmpV1NothingAndOnlyItsSilenceEndsTheStream) {
+  const auto guest_says = [&](std::uint8_t type) { tree.inject({kTower, 1, {type, 0, 0, 0, 239, 1, 0, 1}}); };
+  tree.carrier(kAmp, true);
+  tree.cable = [](const auto& message) { return message.to == kAmp ? Delays{} : Delays{IgmpTree::kHop}; };
+  guest_says(0x12);
+  for (int round = 0; round < 4; ++round) {
+    guest_says(0x16);  // which suppresses the old guest's own report
+    play_for(10s);
+  }
+  guest_says(0x17);
+  play_for(15s);
+  EXPECT_LE(missed, 1);
+  play_for(10s);
+  EXPECT_THAT(tree.send(kBox, stream(0)), ElementsAre(kStage));
+}
+
 /// Loses a share of all messages, delays the rest by up to 5 ms, and replays a third, lost or not, up to 2 s later.
 auto hostile_cable(Random& random, double loss) {
   return [&random, loss](const auto&) {

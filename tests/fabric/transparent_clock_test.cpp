@@ -52,6 +52,24 @@ TEST_F(Transparent, EachPortsFollowUpWaitsForItsOwnSyncAndCarriesItsResidence) {
   EXPECT_EQ(late.message.corrected_by(), 50'005ns);
 }
 
+TEST_F(Transparent, AOneStepSyncLeavesAsATwoStepOneAndIsFollowedByItsTimeAndResidence) {
+  const ptp::Message one_step{.type = ptp::Type::sync,
+                              .domain = 127,
+                              .correction = 7 << 16,
+                              .source = kMaster,
+                              .sequence = 9,
+                              .timestamp = {123'456}};
+  const std::vector<Sent> syncs = hear(0, one_step);
+  ASSERT_EQ(syncs.size(), 2);
+  EXPECT_EQ(syncs[0].message.flags, ptp::kTwoStep);
+  const ptp::Message made = depart(syncs[0], 2us).at(0).message;
+  EXPECT_EQ(std::tuple(made.type, made.domain, made.flags, made.source, made.sequence, made.timestamp),
+            std::tuple(ptp::Type::follow_up, 127, 0, kMaster, 9, one_step.timestamp));
+  EXPECT_EQ(syncs[0].message.corrected_by() + made.corrected_by(), 2007ns);
+  EXPECT_TRUE(hear(0, one_step).empty());
+  EXPECT_EQ(hear(1, {.type = ptp::Type::delay_req, .source = kFollower}).size(), 1);
+}
+
 TEST_F(Transparent, ARequestGoesOnlyToTheMasterAndItsResidenceComesBackInTheResponse) {
   hear(0, sync);
   const std::vector<Sent> requests = hear(1, {.type = ptp::Type::delay_req, .source = kFollower});
