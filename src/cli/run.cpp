@@ -39,6 +39,19 @@
 namespace corvane::cli {
 namespace {
 
+#if defined(__x86_64__) && defined(__SSE4_2__)
+/// It runs before any other constructor of the program, and uses none of the instructions that it asks about.
+[[gnu::constructor(101), gnu::target("arch=x86-64")]] void refuse_an_old_processor() {
+  __builtin_cpu_init();
+  if (__builtin_cpu_supports("ssse3") && __builtin_cpu_supports("sse4.2") && __builtin_cpu_supports("popcnt")) return;
+  std::fputs(
+      "corvane: this processor lacks x86-64-v2 (SSE4.2 and POPCNT). In a virtual machine, choose the processor type "
+      "`host` or `x86-64-v2`\n",
+      stderr);
+  _exit(2);
+}
+#endif
+
 /// Those with nothing to declare them are the laboratory's.
 const std::vector<Command> kCommands = {
     {"rehearse", "Play a scenario on a show, and judge the evidence", nullptr},
