@@ -258,7 +258,7 @@ Result<> run(char** words) {
   Crowd crowd(*show, *keys);
   PerLeg<std::unique_ptr<ports::Jack>> jacks;
   for (const Leg leg : kLegs) {
-    auto jack = ports::Jack::open(std::filesystem::path(words[3]) / name(leg), {address_of(0, leg), 10'000'000'000});
+    auto jack = ports::Jack::open(std::filesystem::path(words[3]) / name(leg), {address_of(0, leg)});
     if (!jack) return tl::unexpected(jack.error());
     jacks[leg] = std::move(*jack);
   }

@@ -1161,7 +1161,7 @@ components:
       type: object
       properties:
         key: { type: string, description: The same for as long as the cause is }
-        cause: { enum: [cable-cut, switch-down, path-down, zone-down, node-lost, loss, skew, margin, gaps, out-of-place, no-grandmaster, no-backup, backup-source, split-sources, clock-adrift, wrong-time, store, duplicate, not-understood, wrong-key, other-show, disk, round-trip, reference, input, fork, silence, clipping, activation, output, feed-clock, no-time, stamps, card] }
+        cause: { enum: [cable-cut, switch-down, path-down, zone-down, node-lost, loss, skew, margin, gaps, out-of-place, no-grandmaster, no-backup, backup-source, split-sources, clock-adrift, wrong-time, store, duplicate, not-understood, wrong-key, other-show, disk, round-trip, reference, input, fork, silence, clipping, activation, output, feed-clock, no-time, stamps, card, restart] }
         severity: { enum: [warning, unprotected, failing] }
         title: *text
         effect: *text

@@ -265,6 +265,7 @@ Result<> SwitchProbes::run(std::vector<switching::SwitchPlan> plans, switching::
   options.make_hardware = *make_hardware;
   ProbeChannel::Header& header = channels_.front().header();
   Heartbeat heartbeat(header);
+  const Duration tick = options.tick.value_or(plans.front().tick(plans.front().config.forwarding));
   return switching::run_switches(std::move(plans), options, [&, has_place = false]() mutable {
     // It has booted below the nodes that are playing.
     if (!std::exchange(has_place, true) && header.priority != os::Priority::ordinary) {
@@ -275,7 +276,7 @@ Result<> SwitchProbes::run(std::vector<switching::SwitchPlan> plans, switching::
     }
     const TrueTime now = native::machine_now();
     heartbeat.beat(now);
-    if (timer) timer->begin_turn(timer->last_began() + options.tick, now);
+    if (timer) timer->begin_turn(timer->last_began() + tick, now);
     return header.run_is_over || stop();
   });
 }

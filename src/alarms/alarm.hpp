@@ -54,6 +54,7 @@ enum class Cause : std::uint8_t {
   no_time,        ///< on a leg that has its carrier
   stamps,         ///< a network card's have failed, and the kernel's stand in
   card,           ///< a sound card is late, or far from its rate
+  restart,        ///< of our switches, without which they are not as the show says
 };
 
 struct Alarm {
@@ -107,7 +108,7 @@ constexpr std::string_view name(Cause cause) {
       "margin",     "gaps",        "out-of-place",   "no-grandmaster", "no-backup",  "clock-adrift",  "wrong-time",
       "store",      "duplicate",   "not-understood", "wrong-key",      "other-show", "disk",          "round-trip",
       "reference",  "input",       "fork",           "silence",        "clipping",   "backup-source", "split-sources",
-      "activation", "output",      "feed-clock",     "no-time",        "stamps",     "card"};
+      "activation", "output",      "feed-clock",     "no-time",        "stamps",     "card",          "restart"};
   return kNames[static_cast<int>(cause)];
 }
 

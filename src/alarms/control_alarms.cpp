@@ -36,6 +36,10 @@ Wording wording_of_hardware(Kind kind) {
       return {"", Cause::input, "A stream's source cannot be read by {}", "That stream is not being sent.",
               "Put a missing file beside that machine's show file, or apply a show without it. Check that its sound "
               "card is running, and has the stream's inputs."};
+    case Kind::restart:
+      return {"", Cause::restart, "The switches must restart to follow the show", "",
+              "Restart red's with the present show, and blue's once red is whole again. On a deployed plant, first run "
+              "`corvane deploy` and copy the folders."};
     case Kind::keeper:
       return {"keeper", Cause::disk, "No disk was given to {}, which should keep the show",
               "Changes of the show rest on the other keepers alone.",
@@ -101,6 +105,7 @@ Wording wording_of(Kind kind) {
     case Kind::take_loss:
     case Kind::card:
     case Kind::input:
+    case Kind::restart:
     case Kind::keeper:
     case Kind::disk:
       break;
@@ -145,6 +150,10 @@ void find_control_trouble(const show::Show& show, const Survey& survey, std::vec
     const bool drops = troubles.front()->kind <= Kind::settings_not_understood;
     const std::string detail = drops ? counted(dropped, "message") + " dropped" : troubles.front()->detail;
     alarm.advice = detail.empty() ? words.advice : fmt::format("{}. {}", detail, words.advice);
+    if (words.cause == Cause::restart) {
+      alarm.effect = detail + ".";
+      alarm.advice = words.advice;
+    }
     alarms.push_back(std::move(alarm));
   }
   if (!survey.failed_activations.empty()) alarms.push_back(alarm_of(show, survey.failed_activations));

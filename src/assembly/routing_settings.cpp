@@ -8,6 +8,7 @@
 #include <span>
 #include <utility>
 
+#include "assembly/forwarding.hpp"
 #include "assembly/timing_settings.hpp"
 #include "base/random.hpp"
 #include "control/stored.hpp"
@@ -46,6 +47,7 @@ std::vector<control::Member> members_of(const show::Show& show) {
     if (node.role == show::Role::controller) member.role = Role::controller;
     if (node.role == show::Role::network_switch) member.role = Role::network_switch;
     member.may_never_speak = node.undescribed || (member.role == Role::network_switch && node.forwards_ptp());
+    member.ptp = node.ptp;
     member.differs_from_its_file = std::ranges::any_of(node.ports, [&](LinkId link) {
       return show::inherits_its_clock(show, show.nodes[show.links[link].lower.node]);
     });
@@ -97,6 +99,7 @@ control::Plant plant_of(const show::Show& show) {
     plant.streams.push_back(
         {{stream.name, stream.media}, positions[stream.sender], show::load_of(stream.media).reserved, stream.removed});
     plant.streams.back().audio_bytes = static_cast<double>(show::load_of(stream.media).audio_bytes);
+    plant.streams.back().weight = show::weight_on_trunks(stream.media);
     if (stream.feed && !stream.removed) {
       const control::Source feed = show::foreign_source_of(stream);
       plant.learn({feed});
@@ -183,39 +186,50 @@ class SettingsSource {
     return settings;
   }
 
-  control::SwitchSettings of_switch(NodeId node) const {
-    if (show_.nodes[node].forwards_ptp()) return {};
-    timing::Settings all = timing_.of(node);
-    std::vector<Uid> neighbours = neighbours_of(show_, node);
-    // A neighbour that was removed and added again has a new uid, and the switch knows it by its first.
-    for (std::size_t port = 0; port < show_.nodes[node].ports.size(); ++port) {
+  control::SwitchSettings of_switch(std::optional<NodeId> node) const {
+    control::SwitchSettings settings{.timing = {.stamp_noise = show_.stamp_noise, .profile = timing_.profile()},
+                                     .latency = forwarding_.latency.longest,
+                                     .forwarding = node ? forwarding_of(show_, *node, forwarding_) : forwarding_,
+                                     .show = show_.uid};
+    if (!node) return settings;
+    settings.forwarding->refused_clocks = with_former_uids(settings.forwarding->refused_clocks);
+    settings.refused_with_keys = with_former_uids(refused_with_keys(*node));
+    if (show_.nodes[*node].forwards_ptp()) return settings;
+    std::vector<timing::PortSettings>& ports = settings.timing.ports = timing_.of(*node).ports;
+    std::vector<Uid>& neighbours = settings.neighbours = neighbours_of(show_, *node);
+    for (std::size_t port = 0; port < show_.nodes[*node].ports.size(); ++port) {
       if (!former_uids_.contains(neighbours[port])) continue;
       for (const Uid former : former_uids_.at(neighbours[port])) {
         neighbours.push_back(former);
-        all.ports.push_back(all.ports[port]);
+        ports.push_back(ports[port]);
       }
     }
-    return {.timing = {.ports = std::move(all.ports), .stamp_noise = all.stamp_noise, .profile = all.profile},
-            .neighbours = std::move(neighbours),
-            .latency = longest_latency_,
-            .refused_with_keys = refused_with_keys(node)};
+    return settings;
   }
 
  private:
+  /// A neighbour that was removed and added again has a new uid, and the switch knows it by its first.
+  std::vector<Uid> with_former_uids(const std::vector<Uid>& uids) const {
+    std::vector<Uid> all;
+    for (const Uid uid : uids) {
+      all.push_back(uid);
+      if (former_uids_.contains(uid)) std::ranges::copy(former_uids_.at(uid), std::back_inserter(all));
+    }
+    return all;
+  }
+
   std::vector<Uid> refused_with_keys(NodeId at) const {
     std::vector<Uid> refused;
     for (const LinkId link : show_.nodes[at].ports) {
       const show::Node& below = show_.nodes[show_.links[link].lower.node];
-      if (below.removed || !show::refuses_clock_with_keys(show_, below)) continue;
-      refused.push_back(below.uid);
-      if (former_uids_.contains(below.uid)) std::ranges::copy(former_uids_.at(below.uid), std::back_inserter(refused));
+      if (!below.removed && show::refuses_clock_with_keys(show_, below)) refused.push_back(below.uid);
     }
     return refused;
   }
 
   const show::Show& show_;
   TimingSource timing_{show_};
-  Duration longest_latency_ = show::latencies(show_).longest;
+  control::Forwarding forwarding_ = common_forwarding(show_);
   std::map<Uid, std::vector<Uid>> former_uids_ = former_uids_of(show_);
   bool has_controller_ = std::ranges::count(show_.nodes, show::Role::controller, &show::Node::role) > 0;
   std::vector<show::CardInputs> card_inputs_ = show::unusual_card_inputs(show_);
@@ -262,7 +276,8 @@ control::CompiledShow compile_with(const std::shared_ptr<const show::Show>& show
           },
           show->latency_change,
           show->marks(),
-          [show, source](NodeId node) { return source->of_switch(node); },
+          [show, source](std::optional<NodeId> node) { return source->of_switch(node); },
+          [show] { return cables_of(*show); },
           resampled_feeds_of(*show)};
 }
 

@@ -1,10 +1,10 @@
 #include "assembly/switch_config.hpp"
 
+#include "assembly/forwarding.hpp"
 #include "assembly/routing_settings.hpp"
 #include "assembly/timing_settings.hpp"
 #include "show/addresses.hpp"
 #include "show/guest_clocks.hpp"
-#include "show/latency.hpp"
 
 namespace corvane::assembly {
 namespace {
@@ -29,33 +29,27 @@ fabric::PortGuard guard_against(const show::Show& show, NodeId neighbour, Leg le
 
 nodes::SwitchConfig switch_config(const show::Show& show, NodeId node) {
   std::vector<fabric::PortKind> kinds;
-  std::vector<PortId> serving_only;
   std::vector<PortId> serving_only_with_keys;
   std::vector<fabric::PortGuard> guards;
   for (const LinkId link : show.nodes[node].ports) {
     const show::Node& below = show.nodes[show.links[link].lower.node];
     kinds.push_back(kind_of_port_to(below.role));
     guards.push_back(guard_against(show, show.links[link].lower.node, show.nodes[node].network));
-    // Under the show's own election a guest's clock cannot lead, so one that offers time is posing as ours.
-    const bool unelectable =
-        below.role == show::Role::wall_socket && show.timing.election == timing::ElectionKind::show;
-    if (below.refuse_clock || unelectable) serving_only.push_back(show.links[link].upper.port);
     if (show::refuses_clock_with_keys(show, below)) serving_only_with_keys.push_back(show.links[link].upper.port);
   }
   const nodes::Peers controllers = controllers_of(show);
   return {show::address_of(node, show.nodes[node].network),
           kinds,
           timing_settings(show, node),
-          show::latencies(show).longest,
+          forwarding_of(show, node, common_forwarding(show)),
           show.nodes[node].ptp,
           neighbours_of(show, node),
           show.nodes[node].network,
           {show.nodes[node].uid, show.uid, nodes::AddressBook(controllers).peers()},
           controllers,
-          serving_only,
           guards,
-          show.marks(),
-          serving_only_with_keys};
+          serving_only_with_keys,
+          show.uid};
 }
 
 }  // namespace corvane::assembly

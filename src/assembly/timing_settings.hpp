@@ -12,6 +12,7 @@ class TimingSource {
   explicit TimingSource(const show::Show& show);
 
   timing::Settings of(NodeId node) const;
+  const timing::Profile& profile() const { return common_.profile; }
 
  private:
   const show::Show& show_;

@@ -13,12 +13,11 @@
 #include "launch/log_sink.hpp"
 #include "native/log_time.hpp"
 #include "os/key_file.hpp"
-#include "show/latency.hpp"
+#include "show/box_names.hpp"
 #include "show/load.hpp"
 #include "show/names.hpp"
 #include "show/tree.hpp"
 #include "switching/machine_plan.hpp"
-#include "switching/trunk_tick.hpp"
 
 namespace corvane::cli {
 namespace {
@@ -94,7 +93,7 @@ Result<control::Keyring> load_keys(const std::string& name, const Arguments& arg
     return unguarded(fmt::format("{0} has no --key, so anyone who plugs in could set its time. Run `corvane key box "
                                  "show.key {0}` at the controller, and add `--key {0}.key`",
                                  name))
-        .map(control::Keyring::none);
+        .map([&] { return control::Keyring::none().for_box(name); });
   }
   std::error_code unreadable;
   const fs::path file = is_directory(arguments.keys, unreadable) ? arguments.keys / (name + ".key") : arguments.keys;
@@ -109,6 +108,17 @@ Result<control::Keyring> load_keys(const std::string& name, const Arguments& arg
              fmt::format("{0} can command every device. Give {1} only its own key, from `corvane key box {0} {1}`",
                          file.string(), name))
       .map([&] { return read->for_box(name); });
+}
+
+/// A switch that has been renamed keeps its key and its disk, so it goes by the name that its key has.
+std::string name_on_its_key(const show::Node& node, const fs::path& keys) {
+  std::error_code unreadable;
+  for (const std::string& name : show::every_name_of(node)) {
+    const Result<control::Keyring> read =
+        os::read_key_file(is_directory(keys, unreadable) ? keys / (name + ".key") : keys);
+    if (read && read->box == name) return name;
+  }
+  return node.name;
 }
 
 void set_up_log(const std::string& name, const Arguments& arguments) {
@@ -129,7 +139,7 @@ void check_disks(const fs::path& folder) {
                error.message());
 }
 
-Result<Exit> run_until_stopped(std::vector<switching::SwitchPlan> plans, Duration tick, const Arguments& arguments,
+Result<Exit> run_until_stopped(std::vector<switching::SwitchPlan> plans, const Arguments& arguments,
                                const SwitchHooks& hooks) {
   switching::prepare_heap(plans);
   set_up_log(arguments.network.empty() ? plans.front().name : arguments.network, arguments);
@@ -152,8 +162,8 @@ Result<Exit> run_until_stopped(std::vector<switching::SwitchPlan> plans, Duratio
     note_progress();
     return interrupted.load();
   };
-  const switching::Options options{.tick = arguments.tick_us ? *arguments.tick_us * 1us : tick,
-                                   .is_tick_on_trunks = !arguments.tick_us && !arguments.machine.empty()};
+  switching::Options options;
+  if (arguments.tick_us) options.tick = *arguments.tick_us * 1us;
   const auto& run = hooks.run ? hooks.run : switching::run_switches;
   return run(std::move(plans), options, stop).map([] { return Exit::ok; });
 }
@@ -173,7 +183,14 @@ Result<Exit> run_from_show(const Arguments& arguments, const SwitchHooks& hooks)
     return switching::plan_switches(*show, nodes, *cabling);
   });
   if (!plans) return tl::unexpected(plans.error());
-  return run_until_stopped(std::move(*plans), switching::tick_for(show::latencies(*show).shortest), arguments, hooks);
+  for (switching::SwitchPlan& plan : *plans) {
+    const show::Node& node = show->nodes[plan.node];
+    const auto is_no_others = [&](const std::string& name) {
+      return show::find_node(*show, name).value_or(plan.node) == plan.node;
+    };
+    if (const std::string name = name_on_its_key(node, arguments.keys); is_no_others(name)) plan.name = name;
+  }
+  return run_until_stopped(std::move(*plans), arguments, hooks);
 }
 
 Result<Exit> run_for_machine(const Arguments& arguments, const SwitchHooks& hooks) {
@@ -191,8 +208,7 @@ Result<Exit> run_for_machine(const Arguments& arguments, const SwitchHooks& hook
     return switching::plan_machine_switch(*show, own, *cabling);
   });
   if (!plan) return tl::unexpected(plan.error());
-  return run_until_stopped({std::move(*plan)}, switching::tick_on_trunks(show::latencies(*show).shortest), arguments,
-                           hooks);
+  return run_until_stopped({std::move(*plan)}, arguments, hooks);
 }
 
 }  // namespace

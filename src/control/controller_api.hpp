@@ -210,6 +210,7 @@ struct Trouble {
     wrong_file,       ///< the store is empty, and most boxes have another show than the controller's file
     removed_unheard,  ///< a receiver that has been removed may be playing on
     card,             ///< a sound card is late, or far from its rate
+    restart,          ///< a switch must restart to be as the show says
   };
 
   Kind kind = Kind::other_protocol;

@@ -5,12 +5,14 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <unordered_map>
 #include <vector>
 
 #include "control/table/feed.hpp"
+#include "control/trunk_tally.hpp"
 
 namespace corvane::control {
 
@@ -58,6 +60,7 @@ struct Plant {
     bool removed = false;
     double burst_bytes = 0;  ///< a whole picture, if it sends each at once
     double audio_bytes = 0;  ///< in each millisecond's burst
+    StreamWeight weight{};
   };
 
   struct Link {
@@ -84,6 +87,9 @@ struct Plant {
   /// The foreign streams that requests and tables have named. An id is a digest of all that is said of its stream, so
   /// this is only a memo: no controller can disagree with another or with a disk, and nothing here needs saving.
   mutable std::map<StreamId, Stream> foreign{};
+
+  /// Of a plant on trunks, once all its machines' switches have reported. No show has it, so it outlasts a version.
+  mutable std::shared_ptr<const MachineMap> machines{};
 
   /// A memo of find(), for the first `indexed_streams`.
   mutable std::unordered_map<StreamKey, std::size_t> stream_positions{};

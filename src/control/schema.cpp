@@ -94,7 +94,10 @@ CORVANE_FIELDS(media::CatchUpLimits, safe_percent, most_percent);
 CORVANE_FIELDS(NodeSettings, transport, show, show_name, uid, name, has_controller, timing, latency, mute_when_unlocked,
                outputs, inputs, file_routes, retired, latency_change, dscp, start, catch_up, output_labels, own_latency,
                own_latencies);
-CORVANE_FIELDS(SwitchSettings, version, timing, neighbours, latency, refused_with_keys);
+CORVANE_FIELDS(StreamRate, group, bits_per_second);
+CORVANE_FIELDS(SwitchLine, name, bits_per_second, buffer_bytes, streams);
+CORVANE_FIELDS(Forwarding, latency, marks, timing_priority, refused_clocks, unicast_feeds, lines);
+CORVANE_FIELDS(SwitchSettings, version, timing, neighbours, latency, refused_with_keys, forwarding, show);
 CORVANE_FIELDS(Beacon, life, sequence, red_address, blue_address, claim);
 CORVANE_FIELDS(SettingsRecord, box, settings);
 
@@ -109,8 +112,9 @@ CORVANE_FIELDS(HeldMute, request, digest, outputs);
 CORVANE_FIELDS(Status, echo, device, sequence, session, time, disk_trouble, confirmed, playing, health, first_incident,
                incidents, show, saved_show, show_switch, not_understood, differing_copies, catch_up, open_gaps,
                held_mutes, patches_by_output, held_requests);
+CORVANE_FIELDS(SwitchHardware, ptp, lines, bandwidth, mtu);
 CORVANE_FIELDS(StatusReport, life, sequence, clock, calendar_error, ports, readings, keys, last_order, reference,
-               software_stamps, saved_settings, echo, inputs, build, card, feeds);
+               software_stamps, saved_settings, echo, inputs, build, card, feeds, hardware);
 CORVANE_FIELDS(Order, id, button, port, life, sequence);
 CORVANE_FIELDS(KeyUpdate, encrypted, oldest, life);
 CORVANE_CHOICES(Message, poll, status, status_report, glance, key_update, order, beacon, switch_settings, show_report,

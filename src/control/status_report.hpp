@@ -12,6 +12,7 @@
 #include "media/foreign_feed.hpp"
 #include "media/meter.hpp"
 #include "timing/port_fault.hpp"
+#include "timing/profile.hpp"
 #include "timing/status.hpp"
 
 namespace corvane::control {
@@ -50,6 +51,16 @@ struct InputReading {
   std::vector<std::uint16_t> peaks;  ///< as in a media::Reading
 };
 
+/// What `corvane switch` keeps until it restarts.
+struct SwitchHardware {
+  timing::SwitchKind ptp = timing::SwitchKind::boundary;
+  std::vector<Uid> lines;       ///< as in SwitchLine::name. A trunk has the name of its lower switch
+  std::uint64_t bandwidth = 0;  ///< of a machine, if its switch's file has that
+  std::uint32_t mtu = 0;
+
+  bool operator==(const SwitchHardware&) const = default;
+};
+
 /// Sent on both legs, twice a second and on a change. Nothing acknowledges it, and no route depends on it.
 struct StatusReport {
   std::uint64_t life = 0;
@@ -68,6 +79,7 @@ struct StatusReport {
   std::string build{};                  ///< see platform::Platform
   std::string card{};                   ///< see platform::Converters
   std::vector<media::FeedStatus> feeds{};
+  std::optional<SwitchHardware> hardware{};
 };
 
 /// From a controller to a device: somebody is looking at its meters.

@@ -124,7 +124,12 @@ bool makes_sense(const NodeSettings& settings) {
 
 bool makes_sense(const SwitchSettings& settings) {
   const std::int8_t log_announce = settings.timing.profile.log_announce();
+  const auto is_usable = [](const Forwarding& it) {
+    return it.latency.shortest > 0s && it.latency.shortest <= it.latency.longest && it.latency.longest <= 1min &&
+           std::ranges::count(it.lines, 0U, &SwitchLine::bits_per_second) == 0;
+  };
   return log_announce >= timing::kLogInterval && log_announce <= timing::kLongestLogAnnounceInterval &&
+         (!settings.forwarding || is_usable(*settings.forwarding)) &&
          settings.neighbours.size() == settings.timing.ports.size();
 }
 

@@ -46,6 +46,7 @@ MachineSwitch read_switch(Table& top, const std::filesystem::path& file) {
   MachineSwitch read{top.need("name").text(), top.need("network").choice(kNetworks), read_address(top)};
   top.need("port").put(read.port, 1, 65'535);
   top.need("mtu").put(read.mtu, 576, 65'535);
+  top.read("bandwidth", read.bandwidth, 0, kFastest);
   const Result<control::Keyring> keys = os::parse_keys(top.need("keys").text(), file);
   if (!keys) throw show::file::Mistake{keys.error()};
   if (keys->box != read.name) top.reject("its keys are not those of {}; run `corvane deploy` again", read.name);
@@ -74,8 +75,9 @@ MachineSwitch read_switch(Table& top, const std::filesystem::path& file) {
 
 std::string text_of(const MachineSwitch& it) {
   std::string text = fmt::format(
-      "name = {}\nnetwork = \"{}\"\naddress = \"{}\"\nport = {}\nmtu = {}\nkeys = '''\n{}'''\n", in_quotes(it.name),
-      name(it.network), wire::dotted(it.address), it.port, it.mtu, os::text_of(it.keys));
+      "name = {}\nnetwork = \"{}\"\naddress = \"{}\"\nport = {}\nmtu = {}\nbandwidth = {}\nkeys = '''\n{}'''\n",
+      in_quotes(it.name), name(it.network), wire::dotted(it.address), it.port, it.mtu, it.bandwidth,
+      os::text_of(it.keys));
   for (const MachineSwitch::Node& node : it.nodes) {
     text +=
         fmt::format("\n[[node]]\nname = {}\naddress = \"{}\"\nbits_per_second = {}\n{}", in_quotes(node.name),

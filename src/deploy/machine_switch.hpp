@@ -40,6 +40,7 @@ struct MachineSwitch {
   wire::Ipv4 address;
   std::uint16_t port = 0;  ///< on which the trunks from below arrive
   std::size_t mtu = 0;
+  std::int64_t bandwidth = 0;  ///< of its machine, in bits each second. An earlier deployment's file has none
   control::Keyring keys;
   std::vector<Node> nodes;
   std::vector<Controller> controllers;

@@ -54,6 +54,7 @@ MachineSwitch switch_of(const Deployment& deployment, show::MachineId machine, L
                      .address = address_of_switch(machine, leg),
                      .port = self.port,
                      .mtu = deployment.machines.mtu,
+                     .bandwidth = self.bits_per_second,
                      .keys = box_keys(deployment.keys, switch_name(self, leg)),
                      .trunks = trunks_of(deployment, machine, leg)};
   for (show::MachineId holder = 0; holder < deployment.placement.size(); ++holder) {

@@ -5,6 +5,7 @@
 
 #include "deploy/tree.hpp"
 #include "show/backups.hpp"
+#include "show/latency.hpp"
 #include "show/traffic.hpp"
 
 namespace corvane::deploy {
@@ -16,26 +17,27 @@ using show::MachineId;
 constexpr double kForAFrame = 0.4e-6;
 constexpr double kForAByte = 1.2e-9;
 
-/// What Ethernet adds around each datagram, and what IP, UDP and the trunk put in it. A frame on a trunk has no
-/// preamble, check or gap.
-constexpr double kBytesAroundADatagram = 38;
-constexpr double kBytesOfADatagramsHeaders = 76;
-constexpr double kBytesSavedOnAFrame = 22;
+control::MachineMap map_of(const show::Show& show, const show::Machines& machines) {
+  control::MachineMap map{{}, machines.mtu, show::latencies(show).shortest};
+  for (MachineId machine = 0; machine < machines.list.size(); ++machine)
+    map.machines.push_back(
+        {.parents = {parent_of(machines, machine, Leg::red), parent_of(machines, machine, Leg::blue)}});
+  return map;
+}
 
 }  // namespace
 
 TrunkLoads::TrunkLoads(const show::Show& show, const show::Machines& machines, const Placement& placement)
-    : machines_(machines), nodes_(show.nodes.size()), loads_(placement.size()) {
+    : machines_(machines), nodes_(show.nodes.size()), tally_(map_of(show, machines)), cores_(placement.size()) {
   for (MachineId machine = 0; machine < placement.size(); ++machine) {
     for (const Leg leg : kLegs) parents_[leg].push_back(parent_of(machines, machine, leg));
     for (const NodeId node : placement[machine]) nodes_[node].home = machine;
   }
-  const auto mtu = static_cast<double>(machines.mtu);
   for (const show::Stream& stream : show.streams) {
     const show::Load load = show::load_of(stream.media);
-    const double bytes = load.bits_per_second / 8 - kBytesSavedOnAFrame * load.packets_per_second;
-    streams_.push_back({8 * bytes * (mtu + kBytesAroundADatagram) / (mtu - kBytesOfADatagramsHeaders),
-                        kForAFrame * load.packets_per_second + kForAByte * bytes});
+    const control::StreamWeight bare{load.packets_per_second, load.bits_per_second};
+    streams_.push_back({show::weight_on_trunks(stream.media),
+                        kForAFrame * load.packets_per_second + kForAByte * bare.bytes_on_a_trunk()});
     for (const Leg leg : kLegs) streams_.back().branches[leg].resize(placement.size());
   }
   std::set<std::pair<StreamId, NodeId>> wanted;
@@ -74,27 +76,26 @@ void TrunkLoads::charge(const Stream& stream, Leg leg, MachineId lower, int sign
   const bool goes_up = branch.senders > 0;
   if (branch.receivers == (goes_up ? stream.receivers : 0)) return;
   const MachineId upper = *parents_[leg][lower];
-  loads_[goes_up ? lower : upper].bits_out += sign * stream.bits;
-  loads_[goes_up ? upper : lower].bits_in += sign * stream.bits;
-  for (const MachineId end : {lower, upper}) loads_[end].cores[leg] += sign * stream.cores;
+  tally_.count(stream.weight, leg, lower, goes_up, sign);
+  for (const MachineId end : {lower, upper}) cores_[end][leg] += sign * stream.cores;
 }
 
 std::array<double, 4> TrunkLoads::shares_of(std::size_t machine) const {
-  const Load& load = loads_[machine];
+  const Load load = of(machine);
   const auto bandwidth = static_cast<double>(machines_.list[machine].bits_per_second);
   return {load.bits_out / bandwidth, load.bits_in / bandwidth, load.cores.red, load.cores.blue};
 }
 
 double TrunkLoads::peak() const {
   double peak = 0;
-  for (std::size_t machine = 0; machine < loads_.size(); ++machine)
+  for (std::size_t machine = 0; machine < cores_.size(); ++machine)
     peak = std::max(peak, std::ranges::max(shares_of(machine)));
   return peak;
 }
 
 double TrunkLoads::strain() const {
   double sum = 0;
-  for (std::size_t machine = 0; machine < loads_.size(); ++machine) {
+  for (std::size_t machine = 0; machine < cores_.size(); ++machine) {
     for (const double share : shares_of(machine)) sum += strain_of(share);
   }
   return sum;

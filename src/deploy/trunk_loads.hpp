@@ -1,6 +1,7 @@
 // What a show's routes put on each machine's trunks, kept up to date as nodes are moved between machines.
 #pragma once
 
+#include "control/trunk_tally.hpp"
 #include "deploy/placement.hpp"
 
 namespace corvane::deploy {
@@ -19,7 +20,9 @@ class TrunkLoads {
   /// `machines` outlives it.
   TrunkLoads(const show::Show& show, const show::Machines& machines, const Placement& placement);
 
-  const Load& of(show::MachineId machine) const { return loads_[machine]; }
+  Load of(std::size_t machine) const {
+    return {tally_.of(machine).bits_out, tally_.of(machine).bits_in, cores_[machine]};
+  }
   show::MachineId home_of(NodeId node) const { return nodes_[node].home; }
   bool has_streams(NodeId node) const { return !nodes_[node].parts.empty(); }
 
@@ -38,7 +41,7 @@ class TrunkLoads {
     int receivers = 0;
   };
   struct Stream {
-    double bits = 0;
+    control::StreamWeight weight;
     double cores = 0;  ///< at each end of a trunk
     int receivers = 0;
     PerLeg<std::vector<Branch>> branches{};  ///< by MachineId
@@ -61,7 +64,8 @@ class TrunkLoads {
   PerLeg<std::vector<std::optional<show::MachineId>>> parents_;
   std::vector<Stream> streams_;
   std::vector<Node> nodes_;
-  std::vector<Load> loads_;
+  control::TrunkTally tally_;
+  std::vector<PerLeg<double>> cores_;
 };
 
 }  // namespace corvane::deploy

@@ -65,8 +65,15 @@ class EgressQueue {
     Time end;    ///< when the line is free again
   };
 
-  EgressQueue(std::uint64_t bits_per_second, std::size_t buffer_bytes)
-      : picoseconds_per_byte_((8'000'000'000'000 + bits_per_second - 1) / bits_per_second), room_(buffer_bytes) {}
+  EgressQueue(std::uint64_t bits_per_second, std::size_t buffer_bytes) { set_line(bits_per_second, buffer_bytes); }
+
+  /// False if it holds more than `buffer_bytes`. It then keeps room for that, and is to be told again.
+  bool set_line(std::uint64_t bits_per_second, std::size_t buffer_bytes) {
+    picoseconds_per_byte_ = (8'000'000'000'000 + bits_per_second - 1) / bits_per_second;
+    const std::size_t held = std::reduce(held_.begin(), held_.end());
+    room_ = buffer_bytes - std::min(held, buffer_bytes);
+    return held <= buffer_bytes;
+  }
 
   /// Makes space now for this many frames of each class. A longer queue than any before it allocates.
   void reserve(std::size_t frames) {
@@ -249,8 +256,8 @@ class EgressQueue {
     return true;
   }
 
-  std::uint64_t picoseconds_per_byte_;
-  std::size_t room_;
+  std::uint64_t picoseconds_per_byte_ = 0;
+  std::size_t room_ = 0;
   Time free_at_{-Time::never().ns};
   unsigned waiting_ = 0;  ///< a bit for each class that has a frame
   EgressCounters counters_;

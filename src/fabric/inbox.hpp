@@ -29,6 +29,11 @@ class alignas(64) Inbox {
     return inbox;
   }
 
+  /// It does nothing to one that is outward on a real line.
+  void set_rate(std::uint64_t bits_per_second) {
+    if (picoseconds_per_byte_ != 0) picoseconds_per_byte_ = 8'000'000'000'000 / bits_per_second;
+  }
+
   void reserve(std::size_t frames) { arrivals_.reserve(frames); }
 
   /// When a frame will be wholly in.

@@ -31,6 +31,12 @@ class PortBank final : public platform::Ports {
   /// Makes room now, on every port, for bursts of this many frames.
   void reserve(std::size_t frames);
 
+  /// See EgressQueue::set_line().
+  bool set_spec(PortId port, const PortSpec& spec) {
+    inboxes_[port].set_rate(spec.bits_per_second);
+    return outputs_[port].set_spec(spec);
+  }
+
   PortId count() const override { return static_cast<PortId>(next_in_.size()); }
   void send(PortId port, Bytes frame, platform::StampTag tag) override;
   std::optional<wire::Frame> open(Bytes frame) const override;

@@ -19,11 +19,6 @@ constexpr std::size_t kWireOverhead = 24;
 /// Control traffic goes ahead of audio, and has long since been sent again by this age.
 constexpr Duration kControlLifetime = 500ms;
 
-bool is_media(const wire::Frame& frame) {
-  return frame.content != wire::Content::igmp && fabric::is_only_for_members(frame.datagram.destination.address) &&
-         !Timekeeper::wants(frame.datagram);
-}
-
 /// With a TLV, even a Delay_Req can carry a claim. A management request ends at a boundary clock.
 bool only_asks(Bytes payload, bool at_boundary_clock) {
   const auto message = wire::ptp::parse(payload);
@@ -34,15 +29,14 @@ bool only_asks(Bytes payload, bool at_boundary_clock) {
 }  // namespace
 
 Switch::Switch(const SwitchConfig& config, const platform::Platform& platform, platform::Ports& ports)
-    : address_(config.address),
-      audio_lifetime_(config.audio_lifetime),
-      marks_(config.marks),
+    : is_managed_(config.ptp == timing::SwitchKind::boundary || !config.forwarding.lines.empty()),
+      address_(config.address),
+      forwarding_(config.forwarding),
       clock_(platform.clock),
       reporter_(platform.reporter),
       keys_(platform.keys),
       ports_(ports),
       kinds_(config.ports),
-      serving_only_(config.serving_only),
       serving_only_with_keys_(config.serving_only_with_keys),
       guards_(config.guards),
       carrier_(config.ports.size()),
@@ -55,13 +49,24 @@ Switch::Switch(const SwitchConfig& config, const platform::Platform& platform, p
       status_reporter_(config.herald, ports.count(), platform, *this),
       timing_(config.timing),
       neighbours_(config.neighbours),
-      store_(platform.disk) {
+      store_(platform.disk, config.show) {
   CORVANE_ASSERT(config.ports.size() == ports.count());
   guards_.resize(ports.count());
   TimingPorts& own = *this;
   timing::Transmitter& passed_on = *this;
   if (config.ptp == timing::SwitchKind::boundary) boundary_.emplace(config.timing, platform, own);
   if (config.ptp == timing::SwitchKind::transparent) transparent_.emplace(config.ports.size(), passed_on);
+  if (config.forwarding.lines.empty()) return;
+  control::SwitchHardware& hardware =
+      status_reporter_.report().hardware.emplace(control::SwitchHardware{config.ptp, {}, config.bandwidth, config.mtu});
+  std::ranges::transform(config.forwarding.lines, std::back_inserter(hardware.lines), &control::SwitchLine::name);
+}
+
+// Media is what a receiver has asked for: a group's members by their joins, and a feed's device by the show.
+bool Switch::is_media(const wire::Frame& frame) const {
+  const wire::Endpoint to = frame.datagram.destination;
+  if (frame.content == wire::Content::igmp || Timekeeper::wants(frame.datagram)) return false;
+  return fabric::is_only_for_members(to.address) || std::ranges::count(forwarding_.get().unicast_feeds, to) > 0;
 }
 
 [[gnu::flatten]] PortId* Switch::choose_ports(PortId ingress, Bytes bytes, PortId* ports) {
@@ -93,9 +98,9 @@ void Switch::on_frame(PortId port, Bytes bytes, LocalTime arrived) {
   if (Timekeeper::wants(frame->datagram)) return on_timing(port, *frame, bytes, arrived);
   // After a stall, a dead backlog would hold up the live streams on every port that it crossed.
   const Duration waited = clock_.now() - arrived;
-  if (waited > std::min(audio_lifetime_, kControlLifetime)) [[unlikely]] {
-    const wire::Traffic traffic = wire::traffic_of(frame->datagram.dscp, frame->datagram.destination.port, marks_);
-    if ((traffic == wire::Traffic::audio && waited > audio_lifetime_) ||
+  if (waited > std::min(audio_lifetime(), kControlLifetime)) [[unlikely]] {
+    const wire::Traffic traffic = wire::traffic_of(frame->datagram.dscp, frame->datagram.destination.port, marks());
+    if ((traffic == wire::Traffic::audio && waited > audio_lifetime()) ||
         (traffic == wire::Traffic::control && waited > kControlLifetime)) {
       return reporter_.discarded(port, Discard::unwanted);
     }
@@ -103,7 +108,7 @@ void Switch::on_frame(PortId port, Bytes bytes, LocalTime arrived) {
   if (fabric::is_snooped(frame->datagram.destination.address)) return forward_multicast(port, *frame, bytes);
   if (frame->datagram.destination.address == address_) return on_own_datagram(port, *frame);
   forward_by_station(port, *frame, bytes);
-  if (boundary_ && frame->datagram.destination == wire::Endpoint{control::kBeaconGroup, control::kUdpPort})
+  if (is_managed_ && frame->datagram.destination == wire::Endpoint{control::kBeaconGroup, control::kUdpPort})
     on_beacon(frame->datagram);
 }
 
@@ -127,11 +132,13 @@ LocalTime Switch::keep_settings() {
   if (const control::SwitchSettings* settings = store_.take_news()) follow(*settings);
   if (std::exchange(status_reporter_.report().saved_settings, store_.saved()) != store_.saved())
     status_reporter_.hurry();
-  return due;
+  return std::min(due, forwarding_.run(clock_.now()));
 }
 
 void Switch::follow(const control::SwitchSettings& settings) {
-  audio_lifetime_ = std::max(audio_lifetime_, settings.latency);
+  control::Forwarding of_old_format = forwarding_.get();
+  if (settings.latency > 0ns) of_old_format.latency = of_old_format.latency.with(settings.latency);
+  forwarding_.follow(settings.forwarding.value_or(of_old_format), clock_.now());
   timing_.stamp_noise = settings.timing.stamp_noise;
   timing_.profile = settings.timing.profile;
   serving_only_with_keys_.clear();
@@ -141,6 +148,7 @@ void Switch::follow(const control::SwitchSettings& settings) {
     if (found != settings.neighbours.end())
       timing_.ports[port] = settings.timing.ports[static_cast<std::size_t>(found - settings.neighbours.begin())];
   }
+  if (!boundary_) return;
   boundary_->reconfigure(timing_);
   const auto is_known = [this](Uid neighbour) {
     return neighbour == 0 || std::ranges::count(neighbours_, neighbour) > 0;
@@ -165,7 +173,7 @@ void Switch::send_status() {
 }
 
 bool Switch::serves_only(PortId port) const {
-  return std::ranges::count(serving_only_, port) > 0 ||
+  return std::ranges::count(forwarding_.get().refused_clocks, neighbours_[port]) > 0 ||
          (keys_.ring().is_secret() && std::ranges::count(serving_only_with_keys_, port) > 0);
 }
 
@@ -230,14 +238,14 @@ void Switch::on_carrier(PortId port, bool up) {
 
 LocalTime Switch::run() {
   has_news_ = false;
-  const LocalTime disk_due = boundary_ ? keep_settings() : LocalTime::never();
+  const LocalTime disk_due = is_managed_ ? keep_settings() : LocalTime::never();
   const LocalTime timing_due = boundary_ ? boundary_->run() : LocalTime::never();
-  if (boundary_ && status_reporter_.has_news(*boundary_)) {
+  if (boundary_ ? status_reporter_.has_news(*boundary_) : is_managed_ && clock_.now() >= status_reporter_.due()) {
     gauge_ports();
     send_status();
   }
   return std::min(
-      {disk_due, timing_due, multicast_.run(clock_.now()), boundary_ ? status_reporter_.due() : LocalTime::never()});
+      {disk_due, timing_due, multicast_.run(clock_.now()), is_managed_ ? status_reporter_.due() : LocalTime::never()});
 }
 
 void Switch::gauge_ports() {
@@ -259,7 +267,7 @@ void Switch::send(Leg leg, Uid to, Bytes datagram) {
   const wire::Endpoint controller{heard ? *heard : controllers_.at(to)[leg], control::kUdpPort};
   wire::FrameBuffer buffer;
   const Bytes frame =
-      wire::build_udp_frame(buffer, {{address_, control::kUdpPort}, controller, marks_.control, datagram});
+      wire::build_udp_frame(buffer, {{address_, control::kUdpPort}, controller, marks().control, datagram});
   const std::optional<PortId> known = stations_.port_of(wire::mac_of(controller.address));
   if (known) return pass_on(*known, frame);
   for (PortId port = 0; port < carrier_.size(); ++port) {
@@ -270,7 +278,7 @@ void Switch::send(Leg leg, Uid to, Bytes datagram) {
 void Switch::send_timing(PortId port, const wire::Datagram& datagram, platform::StampTag tag) {
   wire::Datagram addressed = datagram;
   addressed.source.address = address_;
-  addressed.dscp = marks_.timing;
+  addressed.dscp = marks().timing;
   transmit(port, addressed, tag);
 }
 

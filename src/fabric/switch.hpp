@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "fabric/forwarding_in_force.hpp"
 #include "fabric/multicast.hpp"
 #include "fabric/port_guard.hpp"
 #include "fabric/stations.hpp"
@@ -23,16 +24,17 @@ struct SwitchConfig {
   wire::Ipv4 address;  ///< the source of its own PTP and IGMP
   std::vector<fabric::PortKind> ports;
   timing::Settings timing;
-  Duration audio_lifetime = 1s;  ///< audio that has waited longer than this in the switch is of no use to anyone
+  control::Forwarding forwarding;  ///< with a line for each port, or with none in a simulated switch
   timing::SwitchKind ptp = timing::SwitchKind::boundary;
   std::vector<Uid> neighbours;  ///< by PortId
   Leg network = Leg::red;
-  StatusReporterConfig herald;  ///< only a boundary clock knows who answers on its ports, so only that sends reports
+  StatusReporterConfig herald;
   Peers controllers;
-  std::vector<PortId> serving_only;       ///< where a guest may ask for the time, and not offer it
-  std::vector<fabric::PortGuard> guards;  ///< by PortId. A port without one lets all in
-  wire::Marks marks;
+  std::vector<fabric::PortGuard> guards;         ///< by PortId. A port without one lets all in
   std::vector<PortId> serving_only_with_keys{};  ///< until a controller's settings say otherwise
+  Uid show = 0;
+  std::uint64_t bandwidth = 0;  ///< see control::SwitchHardware
+  std::uint32_t mtu = 0;
 };
 
 class Switch final : public platform::Node,
@@ -51,7 +53,10 @@ class Switch final : public platform::Node,
 
   PortId* choose_ports(PortId ingress, Bytes bytes, PortId* ports) override;
   void expect(std::size_t frames) const override { multicast_.prefetch(frames); }
-  Duration audio_lifetime() const override { return audio_lifetime_; }
+  Duration audio_lifetime() const override { return forwarding_.get().latency.longest; }
+
+  /// Its ports are to follow this.
+  const ForwardingInForce& forwarding() const { return forwarding_; }
 
   /// False if only streams that it knew of have passed since the last run().
   bool has_news() const { return has_news_ || multicast_.has_news(); }
@@ -72,22 +77,24 @@ class Switch final : public platform::Node,
   control::KeyStore& keys() override { return keys_; }
   void pass_on(PortId port, Bytes frame);
   bool is_taken(PortId port) const { return kinds_[port] == fabric::PortKind::host && stations_.any_on(port); }
+  bool is_media(const wire::Frame& frame) const;
   bool serves_only(PortId port) const;
   void gauge_ports();
   void send_status();
   LocalTime keep_settings();
   void follow(const control::SwitchSettings& settings);
 
+  const wire::Marks& marks() const { return forwarding_.get().marks; }
+
   bool has_news_ = true;
+  bool is_managed_;  ///< a simulated switch that is no boundary clock stands for another maker's
   wire::Ipv4 address_;
-  Duration audio_lifetime_;
-  wire::Marks marks_;
+  ForwardingInForce forwarding_;
   platform::Clock& clock_;
   platform::Reporter& reporter_;
   control::KeyStore& keys_;
   platform::Ports& ports_;
   std::vector<fabric::PortKind> kinds_;
-  std::vector<PortId> serving_only_;
   std::vector<PortId> serving_only_with_keys_;
   std::vector<fabric::PortGuard> guards_;
   std::vector<bool> carrier_;

@@ -12,7 +12,9 @@ constexpr auto kKey = "switch-settings";
 }  // namespace
 
 void SwitchStore::offer(control::SwitchSettings settings) {
-  if (settings.version <= settings_.version) return;
+  const bool is_of_other_show = settings.show != 0 && settings_.show != 0 && settings.show != settings_.show;
+  if (settings.version <= settings_.version && !is_of_other_show) return;
+  if (is_of_other_show) saved_ = 0;
   settings_ = std::move(settings);
   has_news_ = is_busy_ = true;
 }
@@ -28,6 +30,7 @@ LocalTime SwitchStore::serve(LocalTime now) {
       const auto found = opened->contents.find(kKey);
       if (found == opened->contents.end()) continue;
       auto stored = control::from_stored<control::SwitchSettings>(found->second).value_or(control::SwitchSettings{});
+      if (stored.show != 0 && stored.show != (settings_.show != 0 ? settings_.show : show_)) continue;
       saved_ = stored.version;
       offer(stored);
     } else {

@@ -10,9 +10,10 @@ namespace corvane::nodes {
 
 class SwitchStore {
  public:
-  explicit SwitchStore(platform::Disk& disk) : disk_(disk) {}
+  /// What the disk has of another show than `show` is ignored.
+  SwitchStore(platform::Disk& disk, Uid show) : disk_(disk), show_(show) {}
 
-  /// Ignores any that is not later than the one it has.
+  /// Ignores any of the same show that is not later than the one it has.
   void offer(control::SwitchSettings settings);
 
   /// Returns when it next needs a turn.
@@ -28,6 +29,7 @@ class SwitchStore {
   LocalTime serve(LocalTime now);
 
   platform::Disk& disk_;
+  Uid show_;
   control::SwitchSettings settings_;
   bool has_news_ = false;
   bool is_busy_ = true;

@@ -32,6 +32,12 @@ class alignas(64) Transmitter {
 
   void reserve(std::size_t frames);
 
+  /// See EgressQueue::set_line().
+  bool set_spec(const PortSpec& spec) {
+    timing_priority_ = spec.timing_priority;
+    return queue_.set_line(spec.bits_per_second, spec.buffer_bytes);
+  }
+
   void offer(Frame&& frame, TrueTime ready, std::uint32_t tag, std::uint32_t lag_ns = 0) {
     add_to_burst({wire::stored_size(frame.size()), class_of(frame)});
     offers_.push({ready, std::move(frame), tag, lag_ns});

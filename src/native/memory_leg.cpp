@@ -74,9 +74,8 @@ MediaLeg& MemoryLeg::add_lane(WakeEvent& wake) {
   return *lanes_.emplace_back(Lane{std::make_unique<MemoryMediaLeg>(leg_, !lanes_.empty()), &wake}).leg;
 }
 
-std::optional<Duration> MemoryLeg::exchange_latency(Duration shortest) {
+std::optional<Duration> MemoryLeg::switches_latency() const {
   if (!plug_.link()) return std::nullopt;
-  plug_.link()->set_latency(shortest);
   return plug_.link()->peers_latency();
 }
 

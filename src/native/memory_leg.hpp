@@ -33,7 +33,7 @@ class MemoryLeg final : public NetworkLeg, private platform::Ports {
     are_lanes_stale_ |= std::exchange(unicast_ports_, ports) != ports;
   }
 
-  std::optional<Duration> exchange_latency(Duration shortest) override;
+  std::optional<Duration> switches_latency() const override;
 
   TrueTime watch(std::vector<pollfd>& watched, Sleep sleep) override;
   void collect(std::span<const pollfd> polled, Turn& turn) override;

@@ -61,8 +61,8 @@ class NetworkLeg {
   virtual void set_unicast_ports(const std::vector<std::uint16_t>& ports) = 0;
   virtual bool is_port_in_use(std::uint16_t /*port*/) const { return false; }
 
-  /// Tells the switch the show's shortest latency, and returns its answer for choose_wake_interval().
-  virtual std::optional<Duration> exchange_latency(Duration /*shortest*/) { return 0ns; }
+  /// What the switch says, for choose_wake_interval().
+  virtual std::optional<Duration> switches_latency() const { return 0ns; }
 
   // A turn, in this order.
 

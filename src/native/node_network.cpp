@@ -60,9 +60,7 @@ Result<std::unique_ptr<NetworkLeg>> NodeNetwork::open_leg(Leg leg, const Setting
 
 void NodeNetwork::follow_latency(TrueTime now) {
   const Duration settled = shortest_latency_.update(now, told_latency_);
-  const Duration said = settled > 0ns ? settled : told_latency_;
-  wake_interval_.set(
-      choose_wake_interval(settled, {legs_.red->exchange_latency(said), legs_.blue->exchange_latency(said)}));
+  wake_interval_.set(choose_wake_interval(settled, {legs_.red->switches_latency(), legs_.blue->switches_latency()}));
 }
 
 void NodeNetwork::wait(TrueTime until, Sleep sleep) {

@@ -47,12 +47,15 @@ void StatusReporter::on_carrier(PortId port, bool up) {
   if (!up) dark_since_[port] = clock_.now();
 }
 
+bool StatusReporter::hear(const control::Order& order) {
+  if (order.life != report().life || report().sequence - order.sequence > kOldestOrder) return false;
+  if (order.button != control::Order::kChallenge) return true;
+  if (std::exchange(report().echo, order.id) != order.id) hurry();
+  return false;
+}
+
 void StatusReporter::obey(const control::Order& order, Timekeeper& timekeeper) {
-  if (order.life != report().life || report().sequence - order.sequence > kOldestOrder) return;
-  if (order.button == control::Order::kChallenge) {
-    if (std::exchange(report().echo, order.id) != order.id) hurry();
-    return;
-  }
+  if (!hear(order)) return;
   const bool fresh = order.sequence > obeyed_after_;
   const bool valid = order.button < platform::kButtonWords.size() && order.port < report().ports.size();
   if (!fresh || !valid || order.id == report().last_order) return;
@@ -68,7 +71,8 @@ bool StatusReporter::on_datagram(const wire::Datagram& datagram, Timekeeper* tim
   const control::ControlTransport::Delivery delivery = transport_.receive(datagram.payload);
   const auto* order =
       delivery.authentic && delivery.message ? std::get_if<control::Order>(&*delivery.message) : nullptr;
-  if (order && timekeeper && std::ranges::count(controllers_, delivery.from) > 0) obey(*order, *timekeeper);
+  if (order && std::ranges::count(controllers_, delivery.from) > 0)
+    timekeeper != nullptr ? obey(*order, *timekeeper) : void(hear(*order));
   const auto* settings =
       delivery.authentic && delivery.message ? std::get_if<control::SwitchSettings>(&*delivery.message) : nullptr;
   if (settings && std::ranges::count(controllers_, delivery.from) > 0) settings_ = *settings;

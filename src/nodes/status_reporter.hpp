@@ -56,6 +56,8 @@ class StatusReporter {
   LocalTime due() const { return send_at_; }
 
  private:
+  /// Answers a challenge. True for a recent order of any other kind.
+  bool hear(const control::Order& order);
   bool look(const Timekeeper& timekeeper);
 
   platform::Clock& clock_;

@@ -293,8 +293,29 @@ bool FrameReader::is_intact() const {
 
 std::nullopt_t FrameReader::start_afresh() {
   ++overruns_;
-  fetched_ = position_ = written_ = ring_.positions_.written->load(std::memory_order_acquire);
+  written_ = ring_.positions_.written->load(std::memory_order_acquire);
+  keeps_what_is_whole_ ? resume_near_oldest_block() : void(position_ = written_);
+  fetched_ = position_;
   return std::nullopt;
+}
+
+// The very oldest are the next to be overwritten. A reader that held no block back may find any of them reused, so it
+// resumes only where all the later ones are there.
+void FrameReader::resume_near_oldest_block() {
+  const std::uint64_t newest = serial_of(written_);
+  const std::uint64_t kept = ring_.count_ - ring_.count_ / 32 - 1;
+  const bool was_lapped = position_ < written_ && newest - serial_of(position_) > kept;
+  position_ = written_;
+  if (!was_lapped) return;
+  FrameRing::Position oldest = written_;
+  std::uint64_t later = 0;
+  for (std::size_t index = 0; index < ring_.count_; ++index) {
+    const std::uint64_t serial = ring_.block_at(start_of(0, index)).serial.load(std::memory_order_relaxed);
+    if (serial == newest - kept) oldest = start_of(serial, index);
+    later += serial > newest - kept && serial <= newest ? 1 : 0;
+    if (index > 0 && serial == 0) return;  // never used, and to read on would make the kernel give it memory
+  }
+  if (later == kept) position_ = oldest;
 }
 
 void FrameReader::commit() {

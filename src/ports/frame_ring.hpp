@@ -110,6 +110,10 @@ class alignas(64) FrameReader {
 
   explicit FrameReader(const FrameRing& ring, Place place = Place::first);
 
+  /// From now on an overrun costs only the oldest frames, and not all that are in the ring. The search for the rest
+  /// touches every block, so this is not for a reader whose writer may lie.
+  void keep_what_is_whole() { keeps_what_is_whole_ = true; }
+
   bool is_empty() const { return position_ == ring_.positions_.written->load(std::memory_order_relaxed); }
 
   /// Copies the oldest unread frame into `buffer`, unless its time is after `until`.
@@ -136,7 +140,7 @@ class alignas(64) FrameReader {
   /// For the second reader: holds no memory back until its next commit(), so it may lose what the first has committed.
   void let_go() { ring_.positions_.second_reader->store(0, std::memory_order_relaxed); }
 
-  /// How often the unread frames had been overwritten or made no sense. All that were then in the ring were lost.
+  /// How often the unread frames had been overwritten or made no sense.
   std::uint64_t overruns() const { return overruns_; }
 
   /// For a turn that finds frames of about `bytes` in all.
@@ -152,6 +156,7 @@ class alignas(64) FrameReader {
   void prefetch_ahead();
   bool is_intact() const;
   std::nullopt_t start_afresh();
+  void resume_near_oldest_block();
 
   FrameRing ring_;
   FrameRing::Position position_ = 0;
@@ -159,6 +164,7 @@ class alignas(64) FrameReader {
   std::atomic<FrameRing::Position>* committed_;
   FrameRing::Position fetched_ = 0;  ///< how far it has asked for the frames
   std::uint64_t overruns_ = 0;
+  bool keeps_what_is_whole_ = false;
 };
 
 }  // namespace corvane::ports

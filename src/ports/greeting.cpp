@@ -32,6 +32,12 @@ Result<SocketPath> SocketPath::of(const std::filesystem::path& path) {
   return found;
 }
 
+TrueTime read_raw_clock() {
+  timespec now{};
+  clock_gettime(CLOCK_MONOTONIC_RAW, &now);
+  return TrueTime{} + now.tv_sec * 1s + now.tv_nsec * 1ns;
+}
+
 Descriptor open_stream_socket() { return Descriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)); }
 
 bool send_greeting(int socket, const Greeting& greeting, Numbers descriptors) {

@@ -7,6 +7,7 @@
 #include <array>
 #include <filesystem>
 
+#include "evidence/true_time.hpp"
 #include "os/descriptor.hpp"
 #include "wire/datagram.hpp"
 
@@ -24,6 +25,9 @@ struct SocketPath {
 
 /// It never waits.
 Descriptor open_stream_socket();
+
+/// The clock by which both ends stamp their frames. A time namespace moves it.
+TrueTime read_raw_clock();
 
 enum class Answer : std::uint32_t { welcome, user_not_allowed, taken };
 

@@ -13,12 +13,6 @@ namespace {
 
 constexpr int kBacklog = 4;
 
-std::uint32_t blocks_for(std::uint64_t bits_per_second) {
-  constexpr std::uint64_t kFewest = (1 << 20) / FrameRing::kBlockBytes;
-  const std::uint64_t blocks = bits_per_second / 8 / 10 / FrameRing::kBlockBytes;
-  return static_cast<std::uint32_t>(std::clamp<std::uint64_t>(blocks, kFewest, FrameRing::kMostBlocks));
-}
-
 Result<> remove_if_dead(const std::filesystem::path& path, const SocketPath& name) {
   struct stat status {};
   if (lstat(path.c_str(), &status) != 0) return {};
@@ -48,10 +42,18 @@ Result<std::unique_ptr<Jack>> Jack::open(const std::filesystem::path& path, Jack
       listen(listener.number(), kBacklog) != 0) {
     return refused("listen on " + path.string());
   }
+  // A switch that has not restarted may still have a former name for another node.
+  std::erase_if(options.aliases, [&](const std::filesystem::path& alias) {
+    const Result<SocketPath> other = SocketPath::of(alias);
+    return !other || !remove_if_dead(alias, *other) || link(path.c_str(), alias.c_str()) != 0;
+  });
   return std::unique_ptr<Jack>(new Jack(path, std::move(options), std::move(listener)));
 }
 
-Jack::~Jack() { unlink(path_.c_str()); }
+Jack::~Jack() {
+  unlink(path_.c_str());
+  for (const std::filesystem::path& alias : options_.aliases) unlink(alias.c_str());
+}
 
 Descriptor Jack::next_plug() const {
   return Descriptor(accept4(listener_.number(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
@@ -65,7 +67,7 @@ bool Jack::allows(const Descriptor& plug) const {
           peer.gid == options_.group);
 }
 
-Result<std::shared_ptr<MemoryLink>> Jack::accept(bool enabled) {
+Result<std::shared_ptr<MemoryLink>> Jack::accept(bool enabled, Duration latency) {
   Descriptor plug = next_plug();
   if (!plug && (errno == EMFILE || errno == ENFILE)) return refused("take a plug at " + path_.string());
   if (!plug) return nullptr;
@@ -74,7 +76,7 @@ Result<std::shared_ptr<MemoryLink>> Jack::accept(bool enabled) {
     send_greeting(socket, {.answer = Answer::user_not_allowed});
     return nullptr;
   }
-  const std::uint32_t blocks = blocks_for(options_.bits_per_second);
+  const std::uint32_t blocks = options_.blocks;
   Result<SharedMemory> memory = SharedMemory::create(MemoryLink::footprint(blocks));
   if (!memory) return tl::unexpected(memory.error());
   auto [media_bell, plugs_media_bell] = open_socket_pair();
@@ -82,7 +84,8 @@ Result<std::shared_ptr<MemoryLink>> Jack::accept(bool enabled) {
   if (!media_bell || !alarm) return refused("take a plug at " + path_.string());
   auto link = std::make_shared<MemoryLink>(MemoryLink::End::jack, std::move(*memory), blocks, std::move(plug),
                                            std::move(media_bell), std::move(alarm));
-  link->set_latency(options_.latency);
+  link->set_latency(latency);
+  link->set_time_of_greeting(read_raw_clock());
   link->set_enabled(enabled);
   const Greeting greeting{.address = options_.address, .blocks = blocks};
   return send_greeting(socket, greeting, {link->memory_descriptor(), plugs_media_bell.number(), plugs_alarm.number()})

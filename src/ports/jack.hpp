@@ -11,11 +11,14 @@
 namespace corvane::ports {
 
 struct JackOptions {
-  wire::Ipv4 address{};                           ///< that a host on this port is to use
-  std::uint64_t bits_per_second = 1'000'000'000;  ///< each ring has room for 100 ms of this, from 1 to 32 MiB
-  std::vector<uid_t> users{};                     ///< who may plug in, besides this program's own user and root
-  std::optional<gid_t> group{};                   ///< so may a program that runs with this as its own group
-  Duration latency{};                             ///< see MemoryLink::set_latency()
+  wire::Ipv4 address{};                          ///< that a host on this port is to use
+  std::vector<uid_t> users{};                    ///< who may plug in, besides this program's own user and root
+  std::optional<gid_t> group{};                  ///< so may a program that runs with this as its own group
+  std::vector<std::filesystem::path> aliases{};  ///< other paths to the same socket
+  bool takes_bursts = false;                     ///< see MemoryLink::set_latency()
+
+  /// In each ring. They take memory only as far as a backlog has reached, so no rate or latency asks for fewer.
+  std::uint32_t blocks = FrameRing::kMostBlocks;
 };
 
 class Jack {
@@ -28,7 +31,9 @@ class Jack {
   int descriptor() const { return listener_.number(); }
 
   /// The link to the next waiting plug, with fresh memory. Null if there is none, or if its user may not plug in.
-  Result<std::shared_ptr<MemoryLink>> accept(bool enabled = true);
+  Result<std::shared_ptr<MemoryLink>> accept(bool enabled = true, Duration latency = {});
+
+  bool takes_bursts() const { return options_.takes_bursts; }
 
   /// Tells the next waiting plug that the jack is taken.
   void refuse();

@@ -25,6 +25,7 @@ struct MemoryLink::Flags {
   Bell::Flag alarm_armed;
   std::atomic<FrameRing::Position> no_second_reader;
   std::atomic<Duration> latency;
+  std::atomic<TrueTime> greeted;
 
   alignas(64) Bell::Flag control_armed;
 };
@@ -47,6 +48,8 @@ MemoryLink::MemoryLink(End end, SharedMemory memory, std::size_t blocks, Descrip
       in_(rings<FrameReader>(peer_)),
       second_media_reader_(ring(peer_, kMediaRing), FrameReader::Place::second) {
   CORVANE_ASSERT(memory_.bytes().size() == footprint(blocks));
+  if (end == End::jack) return;
+  for (FrameReader* reader : {&in_.media, &second_media_reader_}) reader->keep_what_is_whole();
 }
 
 MemoryLink::Flags& MemoryLink::flags_of(End end) const {
@@ -75,13 +78,13 @@ TrueTime MemoryLink::alarm() const { return flags_of(own_).alarm.load(std::memor
 
 TrueTime MemoryLink::peers_alarm() const { return flags_of(peer_).alarm.load(std::memory_order_relaxed); }
 
-// A store would take the line from the other end's core each time.
-void MemoryLink::set_latency(Duration latency) {
-  std::atomic<Duration>& own = flags_of(own_).latency;
-  if (own.load(std::memory_order_relaxed) != latency) own.store(latency, std::memory_order_relaxed);
-}
+void MemoryLink::set_latency(Duration latency) { flags_of(own_).latency.store(latency, std::memory_order_relaxed); }
 
 Duration MemoryLink::peers_latency() const { return flags_of(peer_).latency.load(std::memory_order_relaxed); }
+
+void MemoryLink::set_time_of_greeting(TrueTime at) { flags_of(End::jack).greeted.store(at, std::memory_order_relaxed); }
+
+TrueTime MemoryLink::time_of_greeting() const { return flags_of(End::jack).greeted.load(std::memory_order_relaxed); }
 
 bool MemoryLink::has_carrier() const {
   return is_enabled_ && flags_of(peer_).is_disabled.load(std::memory_order_relaxed) == 0;

@@ -46,10 +46,13 @@ class MemoryLink {
   TrueTime alarm() const;
   TrueTime peers_alarm() const;
 
-  /// Zero until it is set. A switch gives the latency for whose platform::WakeGrid it has room, and a device gives the
-  /// shortest that its show has now.
+  /// Zero until it is set. A switch gives the latency for whose platform::WakeGrid it has room.
   void set_latency(Duration latency);
   Duration peers_latency() const;
+
+  /// By the switch's clock. Zero from a switch that does not say.
+  void set_time_of_greeting(TrueTime at);
+  TrueTime time_of_greeting() const;
 
   /// True unless either end has disabled it. A change rings the control bell.
   bool has_carrier() const;

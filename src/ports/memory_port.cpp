@@ -105,8 +105,6 @@ class MemoryPort : public Port {
     if (link_) link_->set_enabled(enabled);
   }
 
-  Duration peers_latency() const final { return link_ ? link_->peers_latency() : 0ns; }
-
   std::uint64_t losses() const final { return losses_ + losses_on_link(); }
 
  protected:
@@ -236,6 +234,11 @@ class JackPort final : public MemoryPort {
   JackPort(Poller& poller, std::unique_ptr<Jack> jack)
       : MemoryPort(poller), jack_(std::move(jack)), watch_(poller, jack_->descriptor(), on_news()) {}
 
+  void follow(const ShowSettings& settings) override {
+    if (jack_->takes_bursts()) latency_ = settings.shortest_latency;
+    if (link_) link_->set_latency(latency_);
+  }
+
  private:
   void attend(TrueTime now) override {
     if (link_ && (link_->control_bell().has_hung_up() || (watch_.has_fired() && link_->has_hung_up()))) {
@@ -249,7 +252,7 @@ class JackPort final : public MemoryPort {
     if (link_) {
       jack_->refuse();
     } else {
-      Result<std::shared_ptr<MemoryLink>> link = jack_->accept(is_enabled_);
+      Result<std::shared_ptr<MemoryLink>> link = jack_->accept(is_enabled_, latency_);
       note(link ? "" : link.error().message);
       if (link && *link) take_up(std::move(*link));
       plugged_in_at_ = now;
@@ -261,6 +264,7 @@ class JackPort final : public MemoryPort {
 
   std::unique_ptr<Jack> jack_;
   Poller::Watch watch_;
+  Duration latency_{};
   TrueTime plugged_in_at_;
   Duration pause_{};  ///< between the last two plugs
 };

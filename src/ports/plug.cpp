@@ -24,6 +24,7 @@ Result<> Plug::connect_to_jack() {
   const Result<SocketPath> name = SocketPath::of(path_);
   if (!name) return tl::unexpected(name.error());
   Descriptor socket = open_stream_socket();
+  called_at_ = read_raw_clock();
   if (socket && connect(socket.number(), name->get(), sizeof name->address) == 0) {
     socket_ = std::move(socket);
     return {};
@@ -50,9 +51,16 @@ Result<> Plug::hear_greeting() {
       memory->bytes().size() != MemoryLink::footprint(greeting.blocks)) {
     return fail("the switch at {} sent a greeting that makes no sense", where);
   }
+  auto link =
+      std::make_shared<MemoryLink>(MemoryLink::End::plug, std::move(*memory), greeting.blocks, std::move(socket),
+                                   std::move(heard.descriptors[1]), std::move(heard.descriptors[2]));
+  // Threads on one clock agree on the order of their readings. This only spares a clock that is faked.
+  constexpr Duration kSlack = 100ms;
+  const TrueTime greeted = link->time_of_greeting();
+  if (greeted != TrueTime{} && (greeted < called_at_ - kSlack || greeted > read_raw_clock() + kSlack))
+    return fail("the switch at {} reads another clock; run both in one time namespace", where);
   address_ = greeting.address;
-  link_ = std::make_shared<MemoryLink>(MemoryLink::End::plug, std::move(*memory), greeting.blocks, std::move(socket),
-                                       std::move(heard.descriptors[1]), std::move(heard.descriptors[2]));
+  link_ = std::move(link);
   return {};
 }
 

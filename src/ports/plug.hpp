@@ -39,6 +39,7 @@ class Plug {
   Result<> hear_greeting();
 
   std::filesystem::path path_;
+  TrueTime called_at_;
   Descriptor socket_;  ///< while it waits for a greeting
   std::shared_ptr<MemoryLink> link_;
   wire::Ipv4 address_{};

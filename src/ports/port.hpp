@@ -7,6 +7,7 @@
 #include "platform/ports.hpp"
 #include "ports/frame_ring.hpp"
 #include "timing/status.hpp"
+#include "wire/datagram.hpp"
 
 namespace corvane::ports {
 
@@ -82,8 +83,17 @@ class Port {
   virtual bool stamps_departures() const { return false; }
   virtual timing::StampQuality stamp_quality() const { return {}; }
 
-  /// The shortest latency in the show, if a device at the far end has said. It is that device's word, and may be false.
-  virtual Duration peers_latency() const { return {}; }
+  /// What a port takes from the show.
+  struct ShowSettings {
+    Duration shortest_latency{};  ///< see platform::WakeGrid
+    Duration longest_latency{};   ///< after which a frame is of no use
+    wire::Marks marks;
+
+    bool operator==(const ShowSettings&) const = default;
+  };
+
+  /// Before the first turn, and after each change.
+  virtual void follow(const ShowSettings& /*settings*/) {}
 
   /// How often frames have been lost in the port itself, in either direction.
   virtual std::uint64_t losses() const = 0;

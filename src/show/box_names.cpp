@@ -50,6 +50,24 @@ Names every_name_of(const Node& node) {
   return names;
 }
 
+std::vector<Names> port_names_of(const Show& show) {
+  const std::vector<Names> boxes = box_names_of(show);
+  std::vector<Names> all(show.nodes.size());
+  std::unordered_set<std::string> taken;
+  const auto claim = [&](auto names_of) {
+    for (NodeId id = 0; id < show.nodes.size(); ++id) {
+      if (show.nodes[id].removed) continue;
+      for (const std::string& name : names_of(id)) {
+        if (taken.insert(name).second) all[id].push_back(name);
+      }
+    }
+  };
+  claim([&](NodeId id) { return boxes[id]; });
+  claim([&](NodeId id) { return Names{show.nodes[id].name}; });
+  claim([&](NodeId id) { return every_name_of(show.nodes[id]); });
+  return all;
+}
+
 void keep_box_names(const Show& current, Show& next) {
   const std::vector<Names> before = box_names_of(current);
   for (NodeId id = 0; id < next.nodes.size(); ++id) {

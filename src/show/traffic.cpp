@@ -18,6 +18,7 @@ Load& Load::operator+=(const Load& more) {
   streams += more.streams;
   packets_per_second += more.packets_per_second;
   bits_per_second += more.bits_per_second;
+  most_bits_per_second += more.most_bits_per_second;
   reserved += more.reserved;
   audio_bytes += more.audio_bytes;
   video_bytes += more.video_bytes;
@@ -35,8 +36,9 @@ Load load_of(const media::Stream& stream) {
   const std::size_t added = media::kLongestExtension + (has_fixed_sources ? kPacketTags : media::kLongestSourceList);
   const std::size_t longest =
       std::min(packetiser.largest_packet() + (stream.dialect ? 0 : added), wire::kMaxDatagramPayload);
-  const double most = rate * static_cast<double>(wire::line_size(wire::kUdpFrameOverhead + longest) * 8);
-  load.reserved = std::max(load.bits_per_second, most * kMostLinkShare / control::kMostShareWithHeaders);
+  load.most_bits_per_second = rate * static_cast<double>(wire::line_size(wire::kUdpFrameOverhead + longest) * 8);
+  load.reserved =
+      std::max(load.bits_per_second, load.most_bits_per_second * kMostLinkShare / control::kMostShareWithHeaders);
 
   const auto* video = std::get_if<media::VideoFormat>(&stream.format);
   const bool whole_frames = video && video->pacing == media::Pacing::burst;
@@ -44,6 +46,19 @@ Load load_of(const media::Stream& stream) {
       whole_frames ? packetiser.cadence().packets_per_frame() : std::llround(std::ceil(rate / 1000));
   (video ? load.video_bytes : load.audio_bytes) = burst * bytes;
   return load;
+}
+
+// Such a plant has keys, so each packet has a tag for its source and one for itself. From the first change of latency
+// it tells of that too, which may take the line's spare share, as on a link.
+control::StreamWeight weight_on_trunks(const media::Stream& stream) {
+  constexpr double kTagBytes = 2 * media::kPacketTagSize;
+  constexpr double kLatencyBytes = 24;
+  const Load load = load_of(stream);
+  const auto with = [&](double bytes) {
+    return std::min(load.bits_per_second + 8 * bytes * load.packets_per_second, load.most_bits_per_second);
+  };
+  return {load.packets_per_second,
+          std::max(with(kTagBytes), with(kTagBytes + kLatencyBytes) * kMostLinkShare / control::kMostShareWithHeaders)};
 }
 
 /// Nobody knows where a foreign stream comes in, so it is counted from the root down.

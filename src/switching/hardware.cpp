@@ -96,7 +96,7 @@ class MachineClock final : public platform::Clock, public fabric::Stamper {
 
 std::vector<fabric::PortSpec> specs_of(const SwitchPlan& plan) {
   std::vector<fabric::PortSpec> specs;
-  for (const PortPlan& port : plan.ports) specs.push_back(port.spec);
+  for (PortId port = 0; port < plan.ports.size(); ++port) specs.push_back(plan.spec_of(port));
   return specs;
 }
 

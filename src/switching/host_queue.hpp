@@ -4,21 +4,19 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "control/show/show_messages.hpp"
 #include "fabric/transmitter.hpp"
 
 namespace corvane::switching {
 
-struct HostLimits {
-  bool is_paced = true;    ///< false for a controller, which may speak to every device at once
-  Duration latency = 4ms;  ///< the show's longest. A stream may catch up on so long a backlog at once
-};
-
 class HostQueue {
  public:
   /// The references outlive the queue.
-  HostQueue(PortId port, const fabric::PortSpec& spec, HostLimits limits, fabric::Line& line,
-            fabric::FramePool& frames);
+  HostQueue(PortId port, const fabric::PortSpec& spec, bool is_paced, fabric::Line& line, fabric::FramePool& frames);
   HostQueue(const HostQueue&) = delete;
+
+  /// Each of the host's `streams` may catch up on a `latency` at once. See fabric::EgressQueue::set_line().
+  bool follow(const fabric::PortSpec& spec, std::span<const control::StreamRate> streams, Duration latency);
 
   /// `stamp` is when the host says that it sent the frame, and `ready` is when it joins the queue.
   void offer(fabric::Frame&& frame, TrueTime stamp, TrueTime ready);
@@ -38,6 +36,9 @@ class HostQueue {
   /// Frames that found the buffer full, or were beyond a limit.
   std::uint64_t dropped() const;
 
+  /// Frames that were put in the lowest class, since their stream sent more than the show gives it.
+  std::uint64_t demoted() const { return demoted_; }
+
  private:
   /// Spaces frames out before they join the queue.
   struct Pacer {
@@ -51,17 +52,29 @@ class HostQueue {
     TrueTime charged_until{};
   };
 
-  bool has_room_for_audio(wire::Ipv4 group, TrueTime ready);
+  /// Each charge is kept as the time at which it will have been paid off.
+  struct Account {
+    TrueTime for_packets;
+    TrueTime for_bytes;
+    std::uint64_t picoseconds_per_byte = 0;  ///< zero for a stream that the show lacks
+  };
+
+  void offer_stream(fabric::Frame&& frame, wire::Ipv4 group, TrueTime ready);
+  void demote(const fabric::Frame& frame, TrueTime ready);
   void pace(Pacer& pacer, fabric::Frame&& frame, TrueTime ready, Duration charge);
   void enqueue(fabric::Frame&& frame, TrueTime ready);
 
   fabric::Line& line_;
   TrueTime due_ = TrueTime::never();
-  HostLimits limits_;
-  boost::unordered_flat_map<std::uint32_t, TrueTime> audio_charged_until_;  ///< by group
+  bool is_paced_;
+  Duration latency_{};
+  boost::unordered_flat_map<std::uint32_t, Account> accounts_;  ///< by group
+  std::size_t most_accounts_ = 0;
   Pacer to_one_;
   Pacer to_many_;
   std::uint64_t refused_ = 0;
+  std::uint64_t demoted_ = 0;
+  fabric::FramePool& frames_;
   fabric::TimedQueue<fabric::DepartureStamp> no_stamps_;
   fabric::Transmitter queue_;
 };

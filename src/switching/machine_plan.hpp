@@ -6,7 +6,8 @@
 
 namespace corvane::switching {
 
-/// The show gives only the timing, the marks and the latency. Its own switches play no part.
+/// The show gives only the timing, the marks, the latency and the streams, until a controller does. Its own switches
+/// play no part.
 Result<SwitchPlan> plan_machine_switch(show::Show show, const deploy::MachineSwitch& own, const Cabling& cabling);
 
 }  // namespace corvane::switching

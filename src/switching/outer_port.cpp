@@ -2,14 +2,10 @@
 
 #include <algorithm>
 
+#include "show/traffic.hpp"
+
 namespace corvane::switching {
 namespace {
-
-/// A short frame costs the switch as much work as a long one, so it is charged as if it were this long.
-constexpr std::size_t kShortestCharged = 512;
-
-/// However fast its line, a host sends a million frames a second at most.
-constexpr Duration kLeastChargeForAHost = 1us;
 
 /// For each ring of a port in one turn. Only the backlog of a stall comes near it.
 constexpr std::int64_t kMostInATurn = 4096;
@@ -35,13 +31,24 @@ OuterPort::OuterPort(ports::Port& port, PortId id, const fabric::PortSpec& spec,
       frames_(frames),
       host_queue_(std::move(host_queue)),
       id_(id),
-      picoseconds_per_byte_(8'000'000'000'000 / spec.bits_per_second),
-      least_charge_(std::max(line_time(kShortestCharged), host_queue_ ? kLeastChargeForAHost : 1ns)),
-      most_charge_(std::max(line_time(wire::kMaxFrameSize), least_charge_)),
-      longest_burst_(std::max(line_time(spec.buffer_bytes / 2), 2 * most_charge_)),
+      least_charge_(host_queue_ ? show::kLeastBetweenAHostsFrames : 1ns),
       now_(now),
       outbox_(fabric::Inbox::outward(spec.bits_per_second, port.stamps_departures(), next_out)) {
   outbox_.reserve(kUsualBurst);
+  set_line(spec);
+}
+
+void OuterPort::set_line(const fabric::PortSpec& spec) {
+  picoseconds_per_byte_ = 8'000'000'000'000 / spec.bits_per_second;
+  most_charge_ = std::max(line_time(wire::kMaxFrameSize), least_charge_);
+  longest_burst_ = std::max(line_time(spec.buffer_bytes / 2), 2 * most_charge_);
+  outbox_.set_rate(spec.bits_per_second);
+}
+
+bool OuterPort::follow(const fabric::PortSpec& spec, const control::Forwarding& forwarding) {
+  set_line(spec);
+  port_.follow({forwarding.latency.shortest, forwarding.latency.longest, forwarding.marks});
+  return !host_queue_ || host_queue_->follow(spec, forwarding.lines[id_].streams, forwarding.latency.longest);
 }
 
 void OuterPort::list_lines(LineList& to_receive, LineList& to_send) const {
@@ -57,9 +64,17 @@ void OuterPort::receive(TrueTime now, Intake& intake) {
   last_turn_ = std::exchange(now_, now);
   intake_ = &intake;
   charged_until_ = std::max({charged_until_, now - kLongestCredit, host_queue_ ? last_turn_ : TrueTime{}});
-  const Duration credit = now + longest_burst_ - charged_until_;
-  const std::int64_t most = credit >= kMostInATurn * most_charge_ ? kMostInATurn : credit / most_charge_;
-  intake.has_left_some |= most <= 0 || port_.receive(now, static_cast<std::size_t>(most), *this);
+  // A port is asked for as many frames as its credit surely covers. Short ones leave some, so it is asked again.
+  bool has_left_some = true;
+  for (std::int64_t left = kMostInATurn; has_left_some && left > 0;) {
+    const TrueTime charged = charged_until_;
+    const Duration credit = now + longest_burst_ - charged;
+    const std::int64_t most = credit >= left * most_charge_ ? left : credit / most_charge_;
+    if (most <= 0) break;
+    has_left_some = port_.receive(now, static_cast<std::size_t>(most), *this);
+    left = charged_until_ == charged ? 0 : left - most;
+  }
+  intake.has_left_some |= has_left_some;
   if (host_queue_ && host_queue_->next_transmission() <= now) host_queue_->transmit(now);
 }
 
@@ -76,8 +91,9 @@ void OuterPort::arrived(Bytes bytes, TrueTime at) {
     intake_->has_media = true;
     quiet_from_ = now_ + kLongestPause;
   }
-  // A frame that was not in the ring at the last turn had not been sent by then, whatever its host says.
-  const TrueTime ready = host_queue_ ? std::max(at, last_turn_) : at;
+  // A frame that was not in the ring at the last turn had not been sent by then, whatever its host says. And of a burst
+  // that is longer than the queue, the rest has waited in the ring.
+  const TrueTime ready = host_queue_ ? std::max(std::max(at, last_turn_), charged_until_ - longest_burst_) : at;
   charged_until_ = std::max(charged_until_, ready) + std::max(line_time(bytes.size()), least_charge_);
   if (host_queue_) return host_queue_->offer(std::move(frame), at, ready);
   if (frame.is_media()) intake_->lateness = std::max(intake_->lateness, now_ - at);

@@ -26,6 +26,9 @@ class alignas(64) OuterPort final : private ports::Port::Receiver {
   OuterPort(ports::Port& port, PortId id, const fabric::PortSpec& spec, fabric::PortBank& bank,
             fabric::FramePool& frames, std::unique_ptr<HostQueue> host_queue, TrueTime& next_out, TrueTime now);
 
+  /// See fabric::EgressQueue::set_line().
+  bool follow(const fabric::PortSpec& spec, const control::Forwarding& forwarding);
+
   /// See ports::Port::list_lines().
   void list_lines(LineList& to_receive, LineList& to_send) const;
 
@@ -49,8 +52,10 @@ class alignas(64) OuterPort final : private ports::Port::Receiver {
 
   /// See HostQueue::dropped().
   std::uint64_t refused() const { return host_queue_ ? host_queue_->dropped() : 0; }
+  std::uint64_t demoted() const { return host_queue_ ? host_queue_->demoted() : 0; }
 
  private:
+  void set_line(const fabric::PortSpec& spec);
   std::span<std::uint8_t, wire::kMaxFrameSize> next_place() override { return frames_.next_place(); }
   void arrived(Bytes bytes, TrueTime at) override;
   void departed(platform::StampTag tag, TrueTime at) override { bank_.stamp_departure({at, id_, tag}); }
@@ -61,12 +66,12 @@ class alignas(64) OuterPort final : private ports::Port::Receiver {
   fabric::FramePool& frames_;
   std::unique_ptr<HostQueue> host_queue_;
   PortId id_;
-  std::uint64_t picoseconds_per_byte_;
-  Duration least_charge_;   ///< for a frame, however short
-  Duration most_charge_;    ///< for the longest
-  Duration longest_burst_;  ///< by which the charges may run ahead of the present
-  TrueTime charged_until_;  ///< when the line would be free, if each frame took as long as its charge
-  TrueTime now_;            ///< of the last receive()
+  std::uint64_t picoseconds_per_byte_ = 0;
+  Duration least_charge_;     ///< for a frame, however short
+  Duration most_charge_{};    ///< for the longest
+  Duration longest_burst_{};  ///< by which the charges may run ahead of the present
+  TrueTime charged_until_;    ///< when the line would be free, if each frame took as long as its charge
+  TrueTime now_;              ///< of the last receive()
   TrueTime last_turn_;
   TrueTime quiet_from_;
   Intake* intake_ = nullptr;

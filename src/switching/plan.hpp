@@ -27,12 +27,11 @@ struct OuterLink {
 
   /// True for a host on a memory link. Nothing has held its frames to the line's rate, so the switch queues them first.
   bool queues_input = false;
-  bool is_paced = true;  ///< see HostLimits
+  bool is_paced = true;  ///< false for a controller, which may speak to every device at once
 };
 
 struct PortPlan {
   std::string name;  ///< of the link, for the log
-  fabric::PortSpec spec{};
   std::variant<std::monostate, InnerLink, OuterLink> link{};
 };
 
@@ -43,6 +42,14 @@ struct SwitchPlan {
   std::vector<PortPlan> ports{};
   control::Keyring keys = control::Keyring::none();  ///< its box's own
   std::filesystem::path disks{};  ///< the folder of NAME.disk and the files beside it. With none it keeps nothing
+  bool is_of_machine = false;
+
+  /// Of a port, under the file's settings or under later ones.
+  fabric::PortSpec spec_of(PortId port, const control::Forwarding& forwarding) const;
+  fabric::PortSpec spec_of(PortId port) const { return spec_of(port, config.forwarding); }
+
+  /// How long a frame of media may wait for the switch's next turn.
+  Duration tick(const control::Forwarding& forwarding) const;
 };
 
 /// What the links that leave a process are made of. Each is known by its lower end: HOST.red, HOST.blue or SWITCH.
@@ -53,10 +60,19 @@ struct Cabling {
   std::optional<gid_t> group{};                     ///< whose programs may plug in too
 };
 
+/// The lines that a switch starts with.
+class Lines {
+ public:
+  explicit Lines(const show::Show& show);
+
+  /// Above the node that has or had this name. One that the show lacks has the defaults.
+  control::SwitchLine of(const std::string& lower, Leg network) const;
+
+ private:
+  PerLeg<std::map<Uid, control::SwitchLine>> lines_;
+};
+
 /// The switches `nodes` of a show, from the root down. Fails if they are of both networks.
 Result<std::vector<SwitchPlan>> plan_switches(const show::Show& show, std::span<const NodeId> nodes, Cabling cabling);
-
-/// How long a frame of media may wait for the switch's next turn, in a show whose shortest latency is this.
-Duration tick_for(Duration latency);
 
 }  // namespace corvane::switching

@@ -98,7 +98,7 @@ class SwitchGroup::Member final : public Enclosure {
     bank_->reserve(kReservedOnAPort);
     for (PortId id = 0; id < ends_.size(); ++id) {
       if (!ends_[id].port) continue;
-      ends_[id].outer = &outer_.emplace_back(*ends_[id].port, id, plan_.ports[id].spec, *bank_, frames_, host_queue(id),
+      ends_[id].outer = &outer_.emplace_back(*ends_[id].port, id, plan_.spec_of(id), *bank_, frames_, host_queue(id),
                                              next_out_[id], now);
       lead(id, ends_[id].outer->outbox());
     }
@@ -106,6 +106,24 @@ class SwitchGroup::Member final : public Enclosure {
     switch_ = node.get();
     hardware_->seat(std::move(node));
   }
+
+  /// Gives the ports what the switch has in force. False if they have it already.
+  bool follow_settings() {
+    const nodes::ForwardingInForce& in_force = switch_->forwarding();
+    if (followed_ == in_force.revision()) return false;
+    followed_ = in_force.revision();
+    const control::Forwarding& forwarding = in_force.get();
+    frames_.set_marks(forwarding.marks);
+    for (PortId id = 0; id < ends_.size(); ++id) {
+      const fabric::PortSpec spec = plan_.spec_of(id, forwarding);
+      bool is_done = bank_->set_spec(id, spec);
+      if (OuterPort* outer = ends_[id].outer) is_done &= outer->follow(spec, forwarding);
+      if (!is_done) followed_.reset();
+    }
+    return true;
+  }
+
+  Duration tick() const { return plan_.tick(switch_->forwarding().get()); }
 
   void connect(std::span<const std::unique_ptr<Member>> members, std::size_t own_position) {
     for (PortId id = 0; id < ends_.size(); ++id) {
@@ -201,6 +219,7 @@ class SwitchGroup::Member final : public Enclosure {
       totals.in += counters.frames_in;
       totals.out += counters.frames_out;
       totals.refused += ends_[id].outer->refused();
+      totals.demoted += ends_[id].outer->demoted();
       totals.port_losses += ends_[id].port->losses();
     }
   }
@@ -274,8 +293,7 @@ class SwitchGroup::Member final : public Enclosure {
   std::unique_ptr<HostQueue> host_queue(PortId id) {
     const auto& link = std::get<OuterLink>(plan_.ports[id].link);
     if (!link.queues_input) return nullptr;
-    const HostLimits limits{link.is_paced, plan_.config.audio_lifetime};
-    return std::make_unique<HostQueue>(id, plan_.ports[id].spec, limits, hardware_->input_line(id), frames_);
+    return std::make_unique<HostQueue>(id, plan_.spec_of(id), link.is_paced, hardware_->input_line(id), frames_);
   }
 
   void follow_carrier(PortId id, TrueTime now) {
@@ -307,6 +325,7 @@ class SwitchGroup::Member final : public Enclosure {
   std::unique_ptr<Hardware> hardware_;
   fabric::PortBank* bank_ = nullptr;
   const nodes::Switch* switch_ = nullptr;
+  std::optional<std::uint64_t> followed_;  ///< the revision of its settings that all the ports have
   std::deque<OuterPort> outer_;
   bool has_inner_uplink_ = false;
   TrueTime now_;
@@ -321,15 +340,23 @@ Result<std::unique_ptr<SwitchGroup>> SwitchGroup::open(std::vector<SwitchPlan> p
   std::unique_ptr<SwitchGroup> group(new SwitchGroup);
   auto& members = group->members_;
   for (SwitchPlan& plan : plans) {
-    group->frames_.set_marks(plan.config.marks);
     Member& member = *members.emplace_back(std::make_unique<Member>(std::move(plan), group->frames_));
     if (const Result<> opened = member.open_ports(poller, group->outer_ports_); !opened)
       return tl::unexpected(opened.error());
     member.power_up(make_hardware, now);
   }
   for (std::size_t position = 0; position < members.size(); ++position) members[position]->connect(members, position);
+  group->follow_settings();
   group->can_lag_ = std::ranges::all_of(group->outer_ports_, &ports::Port::can_be_read_as_of_the_past);
   return group;
+}
+
+void SwitchGroup::follow_settings() {
+  bool has_changed = false;
+  for (const auto& member : members_) has_changed |= member->follow_settings();
+  if (!has_changed) return;
+  tick_ = Duration::max();
+  for (const auto& member : members_) tick_ = std::min(tick_, member->tick());
 }
 
 // If each process on a packet's way took in its whole backlog before it sent any on, their delays would add up.
@@ -357,6 +384,7 @@ SwitchGroup::Turn SwitchGroup::turn(TrueTime present, TrueTime due) {
   forward(now);
   // To wake a host's control is a system call, which no media need wait for.
   for (const auto& member : members_) member->flush(present);
+  follow_settings();
 
   TrueTime next = intake.has_left_some ? now : TrueTime::never();
   for (const auto& member : members_) next = std::min(next, member->next_turn());

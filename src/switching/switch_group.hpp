@@ -19,6 +19,7 @@ class SwitchGroup {
     std::uint64_t overflowed = 0;
     std::uint64_t went_round = 0;  ///< the queue, since the host had held up this switch or the one before it
     std::uint64_t refused = 0;     ///< from hosts that sent too fast
+    std::uint64_t demoted = 0;     ///< of streams that sent faster than the show says
     std::uint64_t malformed = 0;
     std::uint64_t port_losses = 0;  ///< see ports::Port::losses()
   };
@@ -44,6 +45,9 @@ class SwitchGroup {
   std::span<ports::Port* const> outer_ports() const { return outer_ports_; }
   Totals totals() const;
 
+  /// See SwitchPlan::tick().
+  Duration tick() const { return tick_; }
+
  private:
   class Member;
 
@@ -51,11 +55,13 @@ class SwitchGroup {
 
   TrueTime end_of_next_step(TrueTime present, TrueTime due) const;
   void forward(TrueTime until);
+  void follow_settings();
 
   fabric::FramePool frames_;                      ///< first, since all else holds frames
   std::vector<std::unique_ptr<Member>> members_;  ///< each after the switch above it
   std::vector<ports::Port*> outer_ports_;
   bool can_lag_ = false;  ///< all its ports can be read as of the past
+  Duration tick_{};
   TrueTime last_turn_;
   TrueTime streams_flow_until_;
   std::uint64_t rounds_ = 0;

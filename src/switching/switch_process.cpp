@@ -10,15 +10,21 @@
 #include "os/scheduling.hpp"
 #include "ports/waiter.hpp"
 #include "switching/switch_group.hpp"
-#include "switching/trunk_tick.hpp"
 
 namespace corvane::switching {
 namespace {
 
 constexpr Duration kLogInterval = 5s;
 
-/// A change of latency is announced 600 ms ahead.
-constexpr Duration kBetweenChoicesOfTick = 100ms;
+/// PTP can wait for five ticks, and a transparent clock vouches for no wait of over 3 ms.
+constexpr Duration kLongestTransparentTick = 500us;
+
+std::optional<Duration> fixed_tick(std::span<const SwitchPlan> plans, std::optional<Duration> given) {
+  const auto is_transparent = [](const SwitchPlan& it) { return it.config.ptp == timing::SwitchKind::transparent; };
+  if (given <= kLongestTransparentTick || std::ranges::none_of(plans, is_transparent)) return given;
+  spdlog::warn("--tick-us: a transparent clock allows {} at most", kLongestTransparentTick / 1us);
+  return kLongestTransparentTick;
+}
 
 /// Says what has been lost or let past since it last spoke.
 class TroubleLog {
@@ -38,6 +44,7 @@ class TroubleLog {
     warn(totals.overflowed, said_.overflowed, "frames found a buffer full, and were dropped");
     warn(totals.went_round, said_.went_round, "frames went round a queue, because the host held a switch up");
     warn(totals.refused, said_.refused, "frames were refused, from hosts that sent too fast");
+    warn(totals.demoted, said_.demoted, "frames went last, from streams that sent faster than the show says");
     warn(totals.malformed, said_.malformed, "frames were malformed");
     warn(totals.port_losses, said_.port_losses, "losses in ports, whose far ends read too slowly or sent too fast");
     spdlog::debug("{} frames in and {} out in {} turns, of which the latest began {} µs late", totals.in - said_.in,
@@ -69,18 +76,18 @@ Result<> run_switches(std::vector<SwitchPlan> plans, const Options& options, con
   if (const int priority = os::real_time_priority(); priority > 0) os::set_real_time_priority(priority);
   start_log();
   os::raise_descriptor_limit();
+  const std::optional<Duration> fixed = fixed_tick(plans, options.tick);
   ports::Poller poller;
   const auto opened = SwitchGroup::open(std::move(plans), options.make_hardware, poller, native::machine_now());
   if (!opened) return tl::unexpected(opened.error());
   SwitchGroup& group = **opened;
   os::prefer_short_time_slices();
   os::wake_promptly();
-  spdlog::info("running, with a tick of {} µs", options.tick / 1us);
+  Duration tick = fixed.value_or(group.tick());
+  spdlog::info("running, with a tick of {} µs", tick / 1us);
 
-  ports::Waiter waiter(poller, options.tick);
+  ports::Waiter waiter(poller, tick);
   TroubleLog log;
-  Duration tick = options.tick;
-  TrueTime choice_due = options.is_tick_on_trunks ? TrueTime{} : TrueTime::never();
   for (TrueTime due = native::machine_now(); !stop();) {
     const TrueTime now = native::machine_now();
     const SwitchGroup::Turn turn = group.turn(now, due);
@@ -92,9 +99,9 @@ Result<> run_switches(std::vector<SwitchPlan> plans, const Options& options, con
       poller.wait(0ns);
       continue;
     }
-    if (now >= choice_due) {
-      choice_due = now + kBetweenChoicesOfTick;
-      waiter.set_tick(tick = shortened_tick(options.tick, group.outer_ports()));
+    if (const Duration wanted = fixed.value_or(group.tick()); wanted != tick) {
+      waiter.set_tick(tick = wanted);
+      spdlog::info("the tick is now {} µs", tick / 1us);
     }
     // While frames wait in queues another turn is always due within microseconds, and would do little.
     const TrueTime ended = native::machine_now();

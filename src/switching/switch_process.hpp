@@ -6,9 +6,8 @@
 namespace corvane::switching {
 
 struct Options {
-  Duration tick = 250us;  ///< see tick_for()
+  std::optional<Duration> tick;  ///< in place of SwitchPlan::tick()
   MakeHardware make_hardware = make_machine_hardware;
-  bool is_tick_on_trunks = false;  ///< see shortened_tick()
 };
 
 /// Puts what many ports need on huge pages, since each turn visits them all. The process must have one thread.

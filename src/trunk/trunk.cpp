@@ -38,6 +38,12 @@ Trunk::Trunk(const Settings& settings, Transport& transport, Deliver deliver)
   make_tunnel(settings.mtu - kDatagramOverhead);
 }
 
+void Trunk::set_latency(Duration latency) {
+  if (std::exchange(spec_.patience, latency) == latency) return;
+  sender_->set_patience(latency);
+  receiver_->set_patience(latency);
+}
+
 Duration Trunk::silence_of_a_cut() const { return std::max(kLeastSilenceOfACut, spec_.patience); }
 
 void Trunk::make_tunnel(std::size_t content_bytes) {

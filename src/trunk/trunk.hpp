@@ -45,6 +45,9 @@ class Trunk {
   Trunk(const Settings& settings, Transport& transport, Deliver deliver);
   Trunk(Trunk&&) = delete;
 
+  /// See Settings::latency. The session goes on.
+  void set_latency(Duration latency);
+
   /// `arrived` may be late, but never early. True if the datagram is the far end's, from where that now is.
   bool receive(Bytes datagram, wire::Endpoint from, LocalTime arrived);
 

@@ -44,6 +44,15 @@ TunnelSender::TunnelSender(const TunnelSpec& spec, Post post)
       store_(std::make_unique_for_overwrite<std::uint8_t[]>(store_bytes_)),
       kept_(spec.pieces_in_flight()) {}
 
+void TunnelSender::set_patience(Duration patience) {
+  spec_.patience = patience;
+  if (spec_.pieces_in_flight() <= kept_.size()) return;
+  store_bytes_ = spec_.bytes_in_flight() / 2 * 2;
+  store_ = std::make_unique_for_overwrite<std::uint8_t[]>(store_bytes_);
+  kept_.assign(spec_.pieces_in_flight(), {});
+  stored_ = 0;
+}
+
 // The store is a ring. Once one half has been in use for the patience, nothing in the other is wanted any more, so the
 // rest of this one is skipped.
 MutableBytes TunnelSender::make_room(std::size_t size, LocalTime now) {
@@ -102,10 +111,20 @@ std::optional<Piece> Piece::read(Bytes content, const TunnelSpec& spec) {
 
 BatchAssembler::BatchAssembler(const TunnelSpec& spec, Post deliver)
     : piece_bytes_(spec.piece_bytes()), deliver_(std::move(deliver)) {
-  if (spec.batch_bytes() == piece_bytes_) return;
-  partials_.resize(spec.bytes_in_flight() / spec.batch_bytes());
-  room_ = std::make_unique_for_overwrite<std::uint8_t[]>(partials_.size() * spec.batch_bytes());
-  for (std::size_t n = 0; n < partials_.size(); ++n) partials_[n].bytes = &room_[n * spec.batch_bytes()];
+  make_room(spec);
+}
+
+void BatchAssembler::make_room(const TunnelSpec& spec) {
+  const std::size_t batches = spec.bytes_in_flight() / spec.batch_bytes();
+  if (spec.batch_bytes() == piece_bytes_ || batches <= partials_.size()) return;
+  partials_.resize(batches);
+  auto room = std::make_unique_for_overwrite<std::uint8_t[]>(batches * spec.batch_bytes());
+  for (std::size_t n = 0; n < batches; ++n) {
+    std::uint8_t* const place = &room[n * spec.batch_bytes()];
+    if (n < in_use_) std::copy_n(partials_[n].bytes, partials_[n].size, place);
+    partials_[n].bytes = place;
+  }
+  room_ = std::move(room);
 }
 
 // When there is no room, the oldest gives way.

@@ -72,6 +72,9 @@ class TunnelSender {
  public:
   TunnelSender(const TunnelSpec& spec, Post post);
 
+  /// It allocates if it needs more room, and the pieces that it had kept can then not be repeated.
+  void set_patience(Duration patience);
+
   void send(Bytes batch, LocalTime now);
 
   /// Repeats those of the wanted pieces that are still of use after the path's `transit` time.
@@ -109,6 +112,9 @@ class BatchAssembler {
   void add(const Piece& piece, LocalTime now);
 
   void forget_before(LocalTime limit);
+
+  /// It allocates if it needs more room, and keeps what it has.
+  void make_room(const TunnelSpec& spec);
 
  private:
   struct Partial {

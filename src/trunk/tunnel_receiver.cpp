@@ -30,6 +30,13 @@ TunnelReceiver::TunnelReceiver(const TunnelSpec& spec, Post deliver, Post ask)
   holes_.reserve(spec.pieces_in_flight());
 }
 
+void TunnelReceiver::set_patience(Duration patience) {
+  spec_.patience = patience;
+  batches_.make_room(spec_);
+  pace_ = RepairPace(patience);
+  holes_.reserve(spec_.pieces_in_flight());
+}
+
 // ---- Hearing
 
 void TunnelReceiver::hear_piece(Bytes content, LocalTime arrived) {

@@ -19,6 +19,9 @@ class TunnelReceiver {
   /// `deliver` gets each batch once at most. `ask` posts a want.
   TunnelReceiver(const TunnelSpec& spec, Post deliver, Post ask);
 
+  /// It allocates if it needs more room.
+  void set_patience(Duration patience);
+
   void hear_piece(Bytes content, LocalTime arrived);
   void hear_probe(const Probe& probe, LocalTime arrived);
 

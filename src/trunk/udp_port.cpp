@@ -28,9 +28,15 @@ constexpr Duration kSilenceBeforeRedialling = 2s;
 
 constexpr Duration kBetweenWarnings = 10s;
 
+/// A frame that is too late to play may still be wanted by a controller.
+constexpr Duration kShortestRepair = 20ms;
+
 std::size_t bytes_in(Duration span, const Settings& settings) {
   return static_cast<std::size_t>(static_cast<double>(settings.bits_per_second) / 8 * seconds(span));
 }
+
+/// All that could still play. A switch that is behind would only fall further behind by asking for it again.
+std::size_t buffer_for(const Settings& settings) { return bytes_in(settings.latency, settings) + (1 << 20); }
 
 // A trunk takes the machine's raw clock for its oscillator.
 LocalTime local(TrueTime time) { return {time.ns}; }
@@ -42,6 +48,7 @@ class UdpPort final : public ports::Port {
           const std::string& host)
       : name_(std::move(name)),
         poller_(poller),
+        settings_(settings),
         socket_(std::move(socket)),
         trunk_(settings, *socket_, [this](Bytes frame, LocalTime at) { deliver(frame, raw(at)); }),
         calls_(settings.listener.has_value()) {
@@ -94,6 +101,14 @@ class UdpPort final : public ports::Port {
       resumed_ = now_;
     }
     return socket_->holds_datagrams() ? now_ : TrueTime::never();
+  }
+
+  void follow(const ShowSettings& show) override {
+    socket_->set_marks(show.marks);
+    const Duration latency = std::max(show.longest_latency, kShortestRepair);
+    if (std::exchange(settings_.latency, latency) == latency) return;
+    trunk_.set_latency(latency);
+    socket_->set_buffer_bytes(buffer_for(settings_));
   }
 
   bool has_carrier() const override { return is_enabled_ && trunk_.has_carrier(); }
@@ -187,6 +202,7 @@ class UdpPort final : public ports::Port {
 
   std::string name_;
   ports::Poller& poller_;
+  Settings settings_;
   std::unique_ptr<UdpSocket> socket_;
   std::optional<ports::Poller::Watch> watch_;
   Trunk trunk_;
@@ -216,8 +232,7 @@ class UdpPort final : public ports::Port {
 
 Result<std::unique_ptr<ports::Port>> UdpPorts::open(ports::Poller& poller, std::string name, const Settings& settings,
                                                     const std::string& host) {
-  // All that could still play. A switch that is behind would only fall further behind by asking for it again.
-  const std::size_t buffer_bytes = bytes_in(settings.latency, settings) + (1 << 20);
+  const std::size_t buffer_bytes = buffer_for(settings);
   if (!settings.listener) listening_.push_back(settings.number);
   Result<std::unique_ptr<UdpSocket>> socket = settings.listener
                                                   ? UdpSocket::open({own_.address, 0}, buffer_bytes)

@@ -66,6 +66,12 @@ Duration raw_ahead_of_wall() {
   return native::machine_now() - TrueTime{} - wall;
 }
 
+void ask_for_buffers(const Descriptor& socket, std::size_t buffer_bytes) {
+  const int bytes = static_cast<int>(std::min<std::size_t>(buffer_bytes, 512 << 20));
+  if (!set(socket, SOL_SOCKET, SO_RCVBUFFORCE, bytes)) set(socket, SOL_SOCKET, SO_RCVBUF, bytes);
+  if (!set(socket, SOL_SOCKET, SO_SNDBUFFORCE, bytes)) set(socket, SOL_SOCKET, SO_SNDBUF, bytes);
+}
+
 Result<Descriptor> open_socket(wire::Endpoint own, std::size_t buffer_bytes, bool shares_port) {
   Descriptor made(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (made && shares_port) set(made, SOL_SOCKET, SO_REUSEPORT, 1);
@@ -73,9 +79,7 @@ Result<Descriptor> open_socket(wire::Endpoint own, std::size_t buffer_bytes, boo
   if (!made || bind(made.number(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
     return refused(fmt::format("listen on UDP port {} of {}", own.port, wire::dotted(own.address)));
   }
-  const int bytes = static_cast<int>(std::min<std::size_t>(buffer_bytes, 512 << 20));
-  if (!set(made, SOL_SOCKET, SO_RCVBUFFORCE, bytes)) set(made, SOL_SOCKET, SO_RCVBUF, bytes);
-  if (!set(made, SOL_SOCKET, SO_SNDBUFFORCE, bytes)) set(made, SOL_SOCKET, SO_SNDBUF, bytes);
+  ask_for_buffers(made, buffer_bytes);
   set(made, SOL_SOCKET, SO_TIMESTAMPNS, 1);
   set(made, SOL_UDP, UDP_GRO, 1);
   set(made, SOL_IP, IP_PKTINFO, 1);
@@ -138,6 +142,8 @@ wire::Endpoint UdpSocket::address() const {
   getsockname(socket_.number(), reinterpret_cast<sockaddr*>(&address), &size);
   return endpoint_of(address);
 }
+
+void UdpSocket::set_buffer_bytes(std::size_t bytes) { ask_for_buffers(socket_, bytes); }
 
 // The kernel reports twice what it granted.
 std::size_t UdpSocket::buffer_bytes() const {

@@ -55,6 +55,7 @@ class UdpSocket final : public Transport {
 
   /// What the kernel granted for arrivals. Without CAP_NET_ADMIN that is net.core.rmem_max at most.
   std::size_t buffer_bytes() const;
+  void set_buffer_bytes(std::size_t bytes);
 
  private:
   /// Datagrams of one size to one address, of which only the last may be shorter.

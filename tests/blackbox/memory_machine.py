@@ -24,8 +24,11 @@ class Machine:
     def command(self, arguments):
         return [*self.pace.prefix, "env", "-u", "CORVANE_INSECURE", *TETHER, RACK, *map(str, arguments)]
 
+    def ask(self, *arguments):
+        return subprocess.run(self.command(arguments), capture_output=True, text=True, timeout=self.pace.timeout(60))
+
     def run(self, *arguments):
-        done = subprocess.run(self.command(arguments), capture_output=True, text=True, timeout=self.pace.timeout(60))
+        done = self.ask(*arguments)
         assert done.returncode == 0, done.stdout + done.stderr
         return done.stdout
 

@@ -83,12 +83,13 @@ route = [{ stream = "music", to = "amp-*" }])");
   placement[2] = {id("box"), id("amp-1")};
   placement[9] = {id("amp-2"), id("amp-3")};
   TrunkLoads loads(show, machines, placement);
-  const double copy = loads.of(9).bits_in / 2;
-  EXPECT_NEAR(copy, 2.9e6, 0.2e6);
+  const TrunkLoads idle(show, machines, Placement(10));
+  const double copy = (loads.of(9).bits_in - idle.of(9).bits_in) / 2;
+  EXPECT_NEAR(copy, 4.1e6, 0.2e6) << "with its tags, and at 4 ms with a datagram for each packet";
   const auto copies_out = [&] {
     std::vector<long> copies;
     for (show::MachineId machine = 0; machine < 10; ++machine)
-      copies.push_back(std::lround(loads.of(machine).bits_out / copy));
+      copies.push_back(std::lround((loads.of(machine).bits_out - idle.of(machine).bits_out) / copy));
     return copies;
   };
   // Red goes by way of 0 and 8, and blue by way of 1.

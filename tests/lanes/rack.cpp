@@ -46,7 +46,7 @@ class Rack final : nodes::QuietPlatform, media::ReceiverActions {
   explicit Rack(const Night& night) : night_(night) {
     for (const Leg leg : kLegs) {
       ports::JackOptions options{.address = wire::Ipv4::of(10, 1, 0, 7)};
-      if (night.has_small_rings) options.bits_per_second = 1;
+      if (night.has_small_rings) options.blocks = 128;
       jacks_[leg] = ports::Jack::open(jack_of(leg), options).value();
     }
     network_ = native::NodeNetwork::open({{jack_of(Leg::red), jack_of(Leg::blue)}, {}}).value();

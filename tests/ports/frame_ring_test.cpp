@@ -176,8 +176,13 @@ TEST(FrameRing, TheSecondReaderCanBeginWhereTheFirstStopped) {
   EXPECT_EQ(ring.second.overruns(), 0u);
 }
 
-TEST(FrameRing, NoFrameIsTornOrRepeatedWhileTheWriterLapsTheReader) {
-  Ring ring(2);
+class LappedRing : public testing::TestWithParam<std::pair<std::size_t, bool>> {};
+INSTANTIATE_TEST_SUITE_P(FrameRing, LappedRing,
+                         testing::Values(std::pair(2, false), std::pair(2, true), std::pair(64, true)));
+
+TEST_P(LappedRing, NoFrameIsTornOrRepeatedWhileTheWriterLapsTheReader) {
+  Ring ring(GetParam().first);
+  if (GetParam().second) ring.first.keep_what_is_whole();
   constexpr std::int64_t kFrames = 200'000;
   std::atomic<bool> is_done = false;
   std::jthread writer([&] {

@@ -286,6 +286,48 @@ TEST_F(MemoryPorts, ALowerSwitchPlugsInByItselfEachTime) {
   }
 }
 
+TEST_F(MemoryPorts, AJackAnswersToEachOfItsNamesButTakesNoneFromALiveSwitch) {
+  const std::filesystem::path former = scratch.path() / "former.red";
+  const std::unique_ptr<Port> other = std::move(port);
+  port = open_jack_port(poller, scratch.path() / "left.red", {.address = kHost, .aliases = {path, former}}).value();
+  Plug plug(former);
+  EXPECT_TRUE(plug_in(plug));
+  port.reset();
+  EXPECT_FALSE(exists(former));
+  EXPECT_TRUE(exists(path));
+}
+
+TEST_F(MemoryPorts, APlugRefusesASwitchThatReadsAnotherClock) {
+  const std::unique_ptr<Jack> jack = Jack::open(scratch.path() / "far.red").value();
+  for (const Duration offset : {Duration(-24h), Duration(24h)}) {
+    Plug plug(scratch.path() / "far.red");
+    plug.attend();
+    const std::shared_ptr<MemoryLink> link = jack->accept().value();
+    link->set_time_of_greeting(link->time_of_greeting() + offset);
+    plug.attend();
+    EXPECT_FALSE(plug.link());
+    EXPECT_THAT(plug.trouble(), HasSubstr("time namespace"));
+  }
+}
+
+TEST_F(MemoryPorts, ANodesRingHoldsASecondOf128ChannelsAndALongerStallCostsOnlyTheOldest) {
+  Plug plug(path);
+  ASSERT_TRUE(plug_in(plug));
+  const Blob frame(1206);
+  for (const int frames : {16'000, 40'000}) {
+    for (int n = 0; n < frames; ++n) port->send_streams(std::array{TimedFrame{frame, {n}}});
+    port->publish();
+    std::vector<std::int64_t> read;
+    for (int tries = 0; tries < 2; ++tries) {
+      while (const auto next = plug.link()->in().media.take(buffer, TrueTime::never())) read.push_back(next->at.ns);
+    }
+    plug.link()->in().media.commit();
+    ASSERT_GE(read.size(), std::min(frames, 23'000));
+    EXPECT_EQ(read.back(), frames - 1);
+    EXPECT_EQ(read.back() - read.front() + 1, read.size());
+  }
+}
+
 TEST_F(MemoryPorts, AJackReplacesADeadSwitchsSocketButNotALiveOneOrAFile) {
   EXPECT_THAT(Jack::open(path).error().message, HasSubstr("another switch is listening"));
   port.reset();

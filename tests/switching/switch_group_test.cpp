@@ -5,7 +5,6 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
-#include <deque>
 #include <map>
 
 #include "base/random.hpp"
@@ -13,9 +12,7 @@
 #include "show/addresses.hpp"
 #include "show/load.hpp"
 #include "show/tree.hpp"
-#include "switching/trunk_tick.hpp"
-#include "wire/classify.hpp"
-#include "wire/igmp.hpp"
+#include "switching/fake_port.hpp"
 
 namespace corvane::switching {
 namespace {
@@ -23,7 +20,6 @@ namespace {
 using testing::HasSubstr;
 
 constexpr Duration kTick = 100us;
-constexpr std::uint16_t kMediaPort = 5004;
 constexpr std::size_t kPayload = 1184;
 constexpr Duration kFrameTime = 10us;  // at 1 Gb/s
 
@@ -43,68 +39,6 @@ constexpr auto kShow = R"(
     { name = "amp", kind = "amplifier", switch = "field" },
   ]
 )";
-
-/// Keeps only the times of the streams that it is sent, so that it allocates nothing while there is room for those.
-class FakePort final : public ports::Port {
- public:
-  struct Heard {
-    wire::Ipv4 group;
-    TrueTime first_bit;
-    TrueTime handed_over;
-
-    bool operator==(const Heard&) const = default;
-  };
-
-  explicit FakePort(const TrueTime& now) : now_(now) { heard.reserve(100'000); }
-
-  void write(const Blob& frame, TrueTime at) { unread_.emplace_back(frame, at); }
-  std::vector<Heard> heard_on(wire::Ipv4 group) const {
-    std::vector<Heard> some;
-    std::ranges::copy_if(heard, std::back_inserter(some), [&](const Heard& it) { return it.group == group; });
-    return some;
-  }
-
-  bool receive(TrueTime now, std::size_t most, Receiver& receiver) override {
-    std::size_t count = 0;
-    for (; count < most && (flood || (!unread_.empty() && unread_.front().second <= now)); ++count) {
-      if (flood) {
-        receiver.arrived(*flood, now - flood_age);
-      } else {
-        receiver.arrived(unread_.front().first, unread_.front().second);
-        unread_.pop_front();
-      }
-    }
-    taken += count;
-    return count == most;
-  }
-  void send(Bytes frame, TrueTime at, platform::StampTag /*tag*/) override {
-    const std::optional<wire::Datagram> datagram = wire::peek_udp(frame);
-    if (datagram && datagram->source.port == kMediaPort) heard.push_back({datagram->destination.address, at, now_});
-  }
-  void send_streams(std::span<const ports::TimedFrame> frames) override {
-    ++batches;
-    Port::send_streams(frames);
-  }
-  TrueTime flush(TrueTime /*now*/) override { return TrueTime::never(); }
-  TrueTime prepare_to_sleep() override { return TrueTime::never(); }
-  bool can_be_read_as_of_the_past() const override { return true; }
-  bool has_carrier() const override { return is_plugged_in; }
-  void set_enabled(bool /*enabled*/) override {}
-  std::uint64_t losses() const override { return 0; }
-  Duration peers_latency() const override { return latency; }
-
-  Duration latency{};
-  bool is_plugged_in = true;
-  std::optional<Blob> flood;  ///< without end
-  Duration flood_age{};
-  std::size_t taken = 0;
-  std::size_t batches = 0;
-  std::vector<Heard> heard;
-
- private:
-  const TrueTime& now_;
-  std::deque<std::pair<Blob, TrueTime>> unread_;
-};
 
 class Switches : public testing::Test {
  protected:
@@ -148,10 +82,7 @@ class Switches : public testing::Test {
   wire::Ipv4 group_of(const std::string& name) const { return {0xef01'0000 | (address(name).bits & 0xff)}; }
 
   Blob udp(const std::string& from, wire::Endpoint to, wire::Traffic traffic, std::size_t payload = kPayload) const {
-    wire::FrameBuffer buffer;
-    const Bytes frame =
-        wire::build_udp_frame(buffer, {{address(from), kMediaPort}, to, wire::dscp_of(traffic), Blob(payload)});
-    return {frame.begin(), frame.end()};
+    return frame_of({{address(from), kMediaPort}, to, wire::dscp_of(traffic), Blob(payload)});
   }
   Blob packet(const std::string& from, wire::Traffic traffic = wire::Traffic::audio) const {
     return udp(from, {group_of(from), kMediaPort}, traffic);
@@ -159,12 +90,7 @@ class Switches : public testing::Test {
 
   void join(const std::string& receiver, const std::string& sender) { join(receiver, sender, group_of(sender)); }
   void join(const std::string& receiver, const std::string& sender, wire::Ipv4 group) {
-    wire::ReportBuilder report;
-    report.add({group, address(sender)}, wire::ReportBuilder::Says::joined);
-    wire::FrameBuffer buffer;
-    const Bytes frame =
-        wire::build_igmp_frame(buffer, address(receiver), wire::kAllIgmpRouters, report.finish(wire::kNoChallenge));
-    host(receiver).write({frame.begin(), frame.end()}, now_);
+    host(receiver).write(join_of(address(receiver), {group, address(sender)}), now_);
     run_for(2ms);
   }
 
@@ -373,16 +299,21 @@ TEST_F(Switches, ASenderThatRepeatsItsOwnStreamWithoutEndCostsItsReceiverNoOther
   EXPECT_GT(group_->totals().refused, 0);
 }
 
-TEST_F(Switches, DISABLED_ASenderThatRepeatsEightStreamsWithoutEndCostsTheirReceiverNoOtherPacket) {
-  join("amp", "box");
-  std::vector<Blob> packets;
-  for (std::uint32_t stream = 0; stream < 8; ++stream) {
-    const wire::Ipv4 group{0xef01'0100 + stream};
-    join("amp", "rogue", group);
-    packets.push_back(udp("rogue", {group, kMediaPort}, wire::Traffic::audio));
+TEST_F(Switches, ASenderThatRepeatsEightStreamsWithoutEndCostsTheirReceiverNoOtherPacket) {
+  for (const char* kind : {"channels = 8", R"(picture = "128x72")"}) {
+    const std::string streams = fmt::format(R"(stream = [{{ name = "s", count = 8, from = "rogue", {} }}])", kind);
+    show_ = show::parse_show(kShow + streams).value();
+    hold({"field-red", "core-red", "stage-red"});
+    join("amp", "box");
+    std::vector<Blob> packets;
+    for (const show::Stream& stream : show_.streams) {
+      join("amp", "rogue", stream.media.flows.red.group.address);
+      packets.push_back(udp("rogue", stream.media.flows.red.group, wire::Traffic::audio));
+    }
+    for (int n = 0; n < 20'000; ++n) host("rogue").write(packets[n % packets.size()], now_ + n * kFrameTime);
+    EXPECT_LT(slowest_packet_of_the_box(), 1ms) << kind;
+    EXPECT_GT(group_->totals().demoted, 15'000);
   }
-  for (int n = 0; n < 20'000; ++n) host("rogue").write(packets[n % packets.size()], now_ + n * kFrameTime);
-  EXPECT_LT(slowest_packet_of_the_box(), 1ms);
 }
 
 TEST_F(Switches, AStreamOfTheShortestPacketsMayCatchUpOnAWholeLatencyAtOnce) {
@@ -424,22 +355,6 @@ TEST_F(Switches, OneProcessNeverHoldsBothNetworks) {
 TEST_F(Switches, AnInterfaceForALinkThatDoesNotLeaveThemIsRefused) {
   EXPECT_TRUE(plan({"stage-red"}, {.interfaces = {{"box.red", "eth1"}, {"stage-red", "eth2"}}}));
   EXPECT_THAT(plan({"stage-red"}, {.interfaces = {{"amp.red", "eth1"}}}).error().message, HasSubstr("amp.red"));
-}
-
-TEST(TheTickOnTrunks, FollowsALatencyThatADeviceSaysIsShorterButOnlySoFar) {
-  const TrueTime now;
-  FakePort device(now);
-  FakePort other(now);
-  const auto tick_at = [&](Duration latency) {
-    device.latency = latency;
-    return shortened_tick(tick_on_trunks(100ms), std::array<ports::Port*, 2>{&device, &other});
-  };
-  EXPECT_EQ(tick_at(100ms), 2ms);
-  EXPECT_EQ(tick_at(0ms), 1ms) << "a hub with no device would never hear of an apply";
-  EXPECT_EQ(tick_at(Duration::max()), 2ms);
-  EXPECT_EQ(tick_at(-1ms), 1ms);
-  EXPECT_EQ(tick_at(75ms), 1500us);
-  EXPECT_EQ(tick_at(1ns), 1ms);
 }
 
 }  // namespace

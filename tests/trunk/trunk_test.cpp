@@ -318,6 +318,21 @@ TEST(Trunk, KeepsItsCarrierThroughAStallAndLosesItAtBothEndsToACutOneWay) {
   }
 }
 
+TEST(Trunk, TakesALongerLatencyWithoutALossAndThenRepairsForThatLong) {
+  Cable cable;
+  cable.connect();
+  cable.listener.settings.latency = cable.caller.settings.latency = 800ms;
+  Flow flow(cable, cable.listener, cable.caller);
+  flow.carry(500ms);
+  for (Cable::End* end : {&cable.listener, &cable.caller}) end->trunk->set_latency(800ms);
+  flow.carry(500ms);
+  cable.set({.loss = 1});
+  flow.carry(300ms);
+  cable.set({});
+  flow.carry(2s);
+  EXPECT_EQ(flow.owed.size() + flow.late.size(), 0);
+}
+
 TEST(Trunk, LosesNothingToAStallOrACutThatIsShorterThanALongLatency) {
   for (const bool is_cut : {false, true}) {
     Cable cable;

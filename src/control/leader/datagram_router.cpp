@@ -53,6 +53,7 @@ bool DatagramRouter::hear(Leg leg, Bytes datagram, LocalTime arrived, wire::Ipv4
   if (is_stale) return true;
   if (is_machine_switch) {
     has_proved_source_ = doubted != nullptr && challenges_.accept(delivery.from, leg, *doubted);
+    if (doubted && role_.term()) role_.term()->show().hear(delivery.from, leg, *doubted, arrived);
     return true;
   }
   return hear_member(leg, delivery, arrived);
@@ -76,7 +77,9 @@ bool DatagramRouter::hear_member(Leg leg, Delivery& delivery, LocalTime arrived)
   if (term) ask_for_show(*term, leg, delivery);
   if (auto* report = message_in<StatusReport>(delivery)) {
     has_proved_source_ = challenges_.accept(delivery.from, leg, *report);
-    if (term) term->show().hear(delivery.from, *report, arrived);
+    if (term) term->show().hear(delivery.from, leg, *report, arrived);
+    // Only a boundary clock knows who answers on its ports.
+    if (report->hardware && report->hardware->ptp != timing::SwitchKind::boundary) return true;
     statuses_.hear(delivery.from, leg, std::move(*report), arrived);
     return true;
   }

@@ -486,6 +486,9 @@ std::optional<Reply> Applies::lookup(RequestKey request, std::uint64_t digest, L
     return reply.outcome == Outcome::pending ? reply : while_committing(std::move(reply));
   }
   Reply reply = in_full && in_full->outcome == outcome_of(*receipt) ? *in_full : reply_of(*receipt);
+  if (const std::string lack = context_.switches.needs_restart(now);
+      !lack.empty() && reply.outcome == Outcome::acknowledged && reply.reason.empty())
+    reply.reason = lack + "; restart red's switches with this show, and then blue's";
   return has_committed ? reply : while_committing(std::move(reply));
 }
 

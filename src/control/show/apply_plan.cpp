@@ -468,6 +468,7 @@ ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next, const st
 
   const std::set<StreamKey> altered(plan.receipt.altered_streams().begin(), plan.receipt.altered_streams().end());
 
+  next.plant.machines = facts.show.plant.machines;
   Admission afterwards(next.plant);
   Admission meanwhile(next.plant);  // a switch counts the old stream and the new
   std::map<Uid, Streams> wanted = streams_in_file(next.plant);

@@ -27,6 +27,7 @@ struct Member {
   bool is_keeper = false;
   bool may_never_speak = false;        ///< a switch that is no boundary clock, or a network of somebody else's
   bool differs_from_its_file = false;  ///< a switch whose stored settings have a default that has since changed
+  timing::SwitchKind ptp = timing::SwitchKind::boundary;
 
   bool has_settings() const { return role == Role::device || role == Role::grandmaster; }
 };
@@ -39,6 +40,17 @@ struct ResampledFeed {
   std::string source{};      ///< where it comes from. Unlike `key`, that outlasts a reset
 };
 
+/// A link of the present show, for the switches at its ends.
+struct Cable {
+  Leg network = Leg::red;
+  NodeId upper = 0;
+  Uid lower = 0;
+  std::string lower_name;
+  bool is_of_host = false;  ///< and not of a switch or a wall socket
+  std::vector<Uid> names;   ///< all that a switch may know it by
+  SwitchLine line;
+};
+
 struct CompiledShow {
   Uid uid = 0;
   std::string name;
@@ -48,7 +60,9 @@ struct CompiledShow {
   std::function<NodeSettings(NodeId)> settings_of;  ///< but for the show's version and digest
   media::LatencyChange latency_change{};
   wire::Marks marks{};
-  std::function<SwitchSettings(NodeId)> switch_settings_of{};  ///< but for the version
+  /// But for the version and the lines. A machine's own switch is no node.
+  std::function<SwitchSettings(std::optional<NodeId>)> switch_settings_of{};
+  std::function<std::vector<Cable>()> cables{};
   std::vector<ResampledFeed> feeds{};
   /// It was stored in another kind of run than this controller's, such as a rehearsal. See ShowCompiler::settle.
   bool is_from_elsewhere = false;

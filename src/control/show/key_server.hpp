@@ -30,6 +30,7 @@ class KeyServer {
             const std::vector<std::string>& machine_switches = {});
 
   bool has_machine_switches() const { return !machine_switches_.empty(); }
+  const std::map<Uid, std::string>& machine_switches() const { return machine_switches_; }
   bool is_machine_switch(Uid uid) const { return machine_switches_.contains(uid); }
 
   /// `own` is this controller. Other makers' switches have no keys.

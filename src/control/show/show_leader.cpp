@@ -609,6 +609,8 @@ std::vector<Trouble> ShowLeader::troubles(LocalTime now) const {
   std::vector<Trouble> troubles;
   if (!is_founded() && boxes_.has_listened(now) && is_outvoted(first_.uid, boxes_, now))
     troubles.push_back({Trouble::Kind::wrong_file, {}, 1});
+  if (std::string lack = switches_.needs_restart(now); !lack.empty())
+    troubles.push_back({Trouble::Kind::restart, {}, 1, "As they run, " + lack});
   const std::vector<Progress> pending = applies_.pending_removals(now);
   for (const auto& [uid, streams] : applies_.leaving()) {
     const Box* box = boxes_.box_of(uid);

@@ -46,7 +46,7 @@ class ShowLeader {
 
   /// False for a second box of the same name, whose address must not be taken for the first's.
   bool hear(Leg leg, ControlTransport::Signer signer, proto::ShowReport&& report, std::uint64_t digest, LocalTime now);
-  void hear(Uid node, const StatusReport& report, LocalTime now) { switches_.hear(node, report.saved_settings, now); }
+  void hear(Uid node, Leg leg, const StatusReport& report, LocalTime now) { switches_.hear(node, leg, report, now); }
   void note_table(Uid device) { latest_.note_table(device); }
   void set_lag(Duration lag) { distributor_.set_lag(lag_ = lag); }
   LocalTime run(LocalTime now);

@@ -115,13 +115,45 @@ struct SettingsRecord {
   NodeSettings settings;
 };
 
-/// What an apply can change in one of our own boundary switches. Real switches are other makers', and are set by hand.
+/// The most that one stream sends.
+struct StreamRate {
+  wire::Ipv4 group;
+  std::uint64_t bits_per_second = 0;
+
+  bool operator==(const StreamRate&) const = default;
+};
+
+/// One cable of a switch.
+struct SwitchLine {
+  Uid name = 0;  ///< holder_of() a name of the node at its lower end
+  std::uint64_t bits_per_second = 0;
+  std::uint32_t buffer_bytes = 0;
+  std::vector<StreamRate> streams{};  ///< that this node sends
+
+  bool operator==(const SwitchLine&) const = default;
+};
+
+/// All that a switch's way with frames takes from the show.
+struct Forwarding {
+  media::LatencyRange latency;
+  wire::Marks marks;
+  bool timing_priority = true;
+  std::vector<Uid> refused_clocks{};            ///< the wall sockets at which it takes no time, with keys or without
+  std::vector<wire::Endpoint> unicast_feeds{};  ///< where they are sent to
+  std::vector<SwitchLine> lines{};              ///< only those that the switch has named
+
+  bool operator==(const Forwarding&) const = default;
+};
+
+/// What an apply can change in one of our own switches. Other makers' are set by hand.
 struct SwitchSettings {
   ShowVersion version = 0;
   timing::Settings timing;
   std::vector<Uid> neighbours;  ///< for each of `timing.ports`, which the switch may number otherwise. Zero if unused
-  Duration latency{};
+  Duration latency{};           ///< the longest, which is all that 0.2.0 stored and reads
   std::vector<Uid> refused_with_keys{};  ///< the wall sockets at which a plant with keys takes no time
+  std::optional<Forwarding> forwarding{};
+  Uid show = 0;
 };
 
 /// From each controller to every node, where addresses are not fixed. It tells where that controller is.

@@ -22,6 +22,7 @@ void Admission::reset() {
   load_.assign(2 * plant_.links.size(), 0);
   audio_bytes_ = load_;
   takers_.clear();
+  trunks_.reset();
   devices_.clear();
   streams_.clear();
   claimed_keys_.assign(plant_.devices.size(), {});
@@ -131,6 +132,7 @@ void Admission::claim_at(std::size_t device, const StreamIds& streams) {
     for (const StreamId stream : in) {
       if (but_not_in.contains(stream)) continue;
       for (const Lane lane : path(stream, device)) count(lane, stream, step);
+      if (trunks_) trunks_->count({stream, device}, step);
     }
   };
   count_those(streams, claims_[device], 1);
@@ -155,9 +157,25 @@ std::map<Admission::Lane, double> Admission::loads_with(const Wanted& more) cons
 
 Result<> Admission::admit(const std::map<Uid, Streams>& more) const {
   const Wanted wanted = positions_of(more);
-  return check(loads_with(wanted)).and_then([&] { return check_bursts(wanted); }).and_then([&] {
-    return check_latency(wanted);
-  });
+  return check(loads_with(wanted))
+      .and_then([&] { return check_bursts(wanted); })
+      .and_then([&] { return check_latency(wanted); })
+      .and_then([&] { return check_trunks(wanted); });
+}
+
+Result<> Admission::check_trunks(const Wanted& more) const {
+  if (!plant_.machines) return {};
+  if (!trunks_ || !trunks_->is_current()) {
+    trunks_.emplace(plant_);
+    for (std::size_t device = 0; device < claims_.size(); ++device) {
+      for (const StreamId stream : claims_[device]) trunks_->count({stream, device}, 1);
+    }
+  }
+  std::vector<TrunkRoom::Claim> claims;
+  for (const auto& [device, streams] : more) {
+    for (const StreamId stream : streams) claims.push_back({stream, device});
+  }
+  return trunks_->admit(claims);
 }
 
 void Admission::set_sound_system(Uid device, SoundSystem delays) {

@@ -10,6 +10,7 @@
 #include "base/result.hpp"
 #include "control/plant.hpp"
 #include "control/table/streams.hpp"
+#include "control/table/trunk_room.hpp"
 #include "control/telemetry.hpp"
 #include "media/catch_up_limits.hpp"
 
@@ -31,7 +32,7 @@ class Admission {
   void set_sound_system(Uid device, SoundSystem delays);
 
   /// Whether there is room for these devices to take these streams too. If not, it names the fullest link, one whose
-  /// buffer would overflow, or a route that the latency would no longer hold.
+  /// buffer would overflow, a machine whose trunks would, or a route that the latency would no longer hold.
   Result<> admit(const std::map<Uid, Streams>& more) const;
 
   /// Whether there is room for them even if the `unheard` devices take more than they claim: two of the show's streams
@@ -83,6 +84,7 @@ class Admission {
   Result<> check(const std::map<Lane, double>& loads) const;
   LinkId slowest_before(Lane lane, std::size_t sender, std::size_t receiver) const;
   Result<> check_bursts(const Wanted& more) const;
+  Result<> check_trunks(const Wanted& more) const;
   Result<> check_latency(const Wanted& more) const;
   void allow_for(Slowest& slowest, Lane lane, double audio_bytes) const;
   void count(Lane lane, StreamId stream, int step);
@@ -100,6 +102,7 @@ class Admission {
   std::unordered_map<Uid, SoundSystem> sound_systems_;
   std::unordered_map<std::uint64_t, int> takers_;  ///< by crossing
   std::uint64_t revision_ = 0;
+  mutable std::optional<TrunkRoom> trunks_;  ///< made when it is first needed
 };
 
 /// With the claims of the show file's routes.

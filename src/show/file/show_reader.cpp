@@ -94,6 +94,16 @@ void check_loads(const Draft& draft) {
         show.nodes[link.to(hop.direction).node].name, kMostLinkShare * 100,
         format_bit_rate(static_cast<std::int64_t>(link.bits_per_second)));
   }
+  const double most = kMostLinkShare / seconds(kLeastBetweenAHostsFrames);
+  for (LinkId link = 0; link < loads.size(); ++link) {
+    const Node& lower = show.nodes[show.links[link].lower.node];
+    const double sent = loads[link].up.packets_per_second;
+    if (lower.role != Role::device || show.is_undescribed(link) || sent <= most) continue;
+    draft.link_places[link].reject(
+        "\"{}\" would send {:.0f} packets a second, and a switch takes {:.0f} from one host; give its streams more "
+        "`channels` or `packet_samples`, or share them among devices",
+        lower.name, sent, most);
+  }
 }
 
 /// A profile gives other keys their defaults, so it is read before them.
