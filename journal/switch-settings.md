@@ -30,4 +30,5 @@ Seven cases had one cause. `corvane switch` copied the latency, the links' rates
 ## Leads
 
 - The tick, a new `ptp_domain` on a deployed plant, and `dscp` on trunks were all this fault.
+- A camera's stall that cost other cameras' packets behind a small buffer was not reproduced, and is not ruled out. A sender may catch up at a rate that fills a link, whatever that link's buffer.
 - On Linux bridges, a rack whose IGMP is cut still loses a stream that its neighbour leaves. The bridge prunes a port that does not answer, as the standard says, and the rack cannot be heard. Only a neighbour that never left could prevent it, and then no link's load could be counted.
