@@ -158,22 +158,50 @@ find_the_others() { # ARGUMENTS...
   echo "this member has a new address and no quorum, so it waits for the other two" >&2
   become_member https "$@" --listen-client-urls https://127.0.0.1:0 --listen-metrics-urls "https://$own:$port" &
   while sleep 2 && kill -0 $! 2>/dev/null; do
-    if has_quorum "$host"; then stop_member && exec "$0" "$@"; fi
-    if is_dropped; then stop_member && begin_afresh "another member has started alone" "$@"; fi
-    # A revision that still changes is that of a member which is replaying its log.
     before=$seen
     seen=$(revisions) || seen=
+    if is_dropped; then stop_member && begin_afresh "another member has started alone" "$@"; fi
+    for each in "$host" $peers; do
+      if has_quorum "$each"; then stop_member && exec "$0" "$@"; fi
+    done
+    # A revision that still changes is that of a member which is replaying its log.
     [ "${seen:-none}" = "$before" ] || continue
     furthest=$(echo "$seen" | paste -d' ' - - | LC_ALL=C sort -sgrk 2,2 | sed 's/.* //; q')
-    if [ "$furthest" = "$host" ]; then stop_member && exec "$0" "$@" --force-new-cluster; fi
+    if [ "$furthest" = "$host" ]; then stop_member && exec env ETCD_FORCE_NEW_CLUSTER=true "$0" "$@"; fi
   done
 }
 
+# The other two may have a quorum, at addresses that this member has never heard of.
+tell_new_address() { # ID
+  change="{\"ID\":\"$1\",\"peerURLs\":[\"https://$host:$peer_port\"]}"
+  ask_own cluster/member/update "$change" >/dev/null && return
+  for peer in $peers; do
+    has_quorum "$peer" && ask "$peer" cluster/member/update "$change" >/dev/null && return
+  done
+}
+
+trap 'stop_member; exit' INT TERM HUP
+
+# A member that starts alone after a power cut drops the last write from its log, and keeps it in its database. Those that
+# join must therefore get the database, and etcd sends that only if its log begins with a snapshot.
+has_snapshot() { ls "$STATE_DIRECTORY"/member/snap/*.snap >/dev/null 2>&1; }
+if [ "${ETCD_FORCE_NEW_CLUSTER-}" ] && [ -d "$STATE_DIRECTORY/member/wal" ] && ! has_snapshot; then
+  (unset ETCD_FORCE_NEW_CLUSTER ETCD_SNAPSHOT_COUNT
+    become_member https "$@" --snapshot-count 1 --listen-client-urls https://127.0.0.1:0) &
+  until has_snapshot; do
+    sleep 0.25
+    kill -0 $!
+  done
+  # The snapshot counts once the log names it, which comes next.
+  sleep 1
+  stop_member
+fi
+
 # The members keep each other's addresses in their data, and only a quorum can change those. So until this one is known
 # to vote over TLS at its present address, it is asked again and again how it is listed.
-trap 'stop_member; exit' INT TERM HUP
 scheme=https misses=0
 become_member $scheme "$@" &
+unset ETCD_FORCE_NEW_CLUSTER
 while ! grep -qsxF "$host" "$settled" && sleep 0.25 && kill -0 $! 2>/dev/null; do
   listed=$(members_in --connect-to "::$own:" "$scheme://$host:$peer_port/members") || continue
   entry=$(echo "$listed" | grep -F "\"name\":\"$name\"" || echo "$listed" | grep -F "//$host:$peer_port\"") || continue
@@ -186,7 +214,7 @@ while ! grep -qsxF "$host" "$settled" && sleep 0.25 && kill -0 $! 2>/dev/null; d
       if [ "${serves-}" ] && [ $scheme = https ]; then echo "$host" >"$settled"; fi
       ! ask_own maintenance/status '{}' >/dev/null || serves=yes ;;
     *)
-      ask_own cluster/member/update "{\"ID\":\"$id\",\"peerURLs\":[\"https://$host:$peer_port\"]}" >/dev/null && continue
+      tell_new_address "$id" && continue
       misses=$((misses + 1))
       if [ ! -e "$settled" ] && echo "$entry" | grep -qF "\"http://$host:$peer_port\""; then
         # That is from before TLS. If it reaches no quorum, its peers must be able to call it in plain HTTP.
@@ -209,10 +237,10 @@ wait $! && status=0 || status=$?
 for _ in $(seq 30); do
   if [ "$status" = 2 ]; then
     if has_quorum "${peers% *}" && has_quorum "${peers#* }"; then begin_afresh "its disk is old or damaged" "$@"; fi
+  elif [ -e "$settled" ] && is_dropped; then
+    begin_afresh "the others have gone on without it" "$@"
   elif [ ! -e "$settled" ] || grep -qxF "$host" "$settled"; then
     break
-  elif is_dropped; then
-    begin_afresh "another member has started alone" "$@"
   fi
   sleep 1
 done

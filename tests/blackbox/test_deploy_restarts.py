@@ -1,5 +1,6 @@
 """Deployed machines that come back, some with less than they had."""
 
+import base64
 import json
 import re
 import shutil
@@ -87,22 +88,105 @@ def stop_member(server):
     CONTENT.wait_for(lambda: ":8479" not in server.must("ss", "-Hltn"), 30)
 
 
+def move(servers, hosts):
+    """`hosts` are the last bytes of the first three addresses."""
+    folder = servers[0].hall.folder
+    machines = re.sub(r"10\.9\.0\.([123])", lambda old: f"10.9.0.{hosts[int(old[1]) - 1]}", MACHINES)
+    for server, entry in zip(servers, deployed(folder, folder / "show.toml", machines)["machines"]):
+        if server.host != entry["host"]:
+            server.move_to(entry["host"])
+    for server in servers:
+        server.must("ip", "neighbour", "flush", "all")
+
+
 @pytest.mark.parametrize("hosts", [(1, 2, 13), (11, 12, 3), (11, 12, 13), (2, 3, 1)], ids=["one", "two", "all", "exchanged"])
 def test_members_of_etcd_that_have_moved_keep_what_the_first_of_them_missed(servers, tmp_path, hosts):
     a, b, c, d = servers
     stop_member(a)
     await_success(d, "output", "mute", "amp-2", "--id", "last-night")
-    machines = re.sub(r"10\.9\.0\.([123])", lambda old: f"10.9.0.{hosts[int(old[1]) - 1]}", MACHINES)
     for server in servers:
         server.power_off()
-    for server, entry in zip(servers, deployed(tmp_path, tmp_path / "show.toml", machines)["machines"]):
-        server.move_to(entry["host"])
+    move(servers, hosts)
     for server in servers:
-        server.must("ip", "neighbour", "flush", "all")
         server.install()
     await_members(a, b, c)
     stop_member(b)
     assert "last-night" in logged(d)
+
+
+def ask_member(server, method, body):
+    """Empty if it does not answer."""
+    certificate = certificate_in(server.hall.folder / "out/a/etc/corvane")
+    url = f"https://{server.host}:8479/v3/{method}"
+    return json.loads(server.run("curl", "-q", "--noproxy", "*", "-fskm", 5, "--http1.1", *certificate, "-d", json.dumps(body), url).stdout or "{}")
+
+
+@pytest.fixture
+def members(tmp_path):
+    """With no controller, so that nothing is written after the one key."""
+    write_noise(tmp_path / "music.wav")
+    index = deployed(tmp_path, as_file(SHOW, tmp_path / "show.toml"), MACHINES)
+    with open_hall(tmp_path, own_mounts=True) as hall:
+        three = servers_in(hall, index)[:3]
+        for server in three:
+            server.nodes = []
+            server.install()
+        await_members(*three)
+        CONTENT.wait_for(lambda: ask_member(three[0], "kv/put", {"key": "last", "value": base64.b64encode(b"the last word").decode()}), 30)
+        for server in three:
+            database = tmp_path / f"etcd-{server.name}/member/snap/db"
+            CONTENT.wait_for(lambda: b"the last word" in database.read_bytes(), 30)
+        yield three
+
+
+def assert_are_one_store(members):
+    await_members(*members)
+    for server in members:
+        assert CONTENT.wait_for(lambda: ask_member(server, "kv/range", {"key": "last"}), 30).get("count") == "1", server.name
+        assert len(CONTENT.wait_for(lambda: ask_member(server, "cluster/member/list", {}), 30)["members"]) == 3, server.name
+
+
+@pytest.mark.parametrize("cause", ["all-moved", "two-disks-lost"])
+def test_those_that_join_a_member_which_started_alone_get_its_last_write_before_a_power_cut(members, tmp_path, cause):
+    a, b, c = members
+    for server in members:
+        server.power_off()
+    if cause == "all-moved":
+        move(members, (11, 12, 13))
+    else:
+        a.environment = ("ETCD_FORCE_NEW_CLUSTER=true",)
+        for server in b, c:
+            shutil.rmtree(tmp_path / f"etcd-{server.name}")
+    for server in members:
+        server.install()
+    assert_are_one_store(members)
+
+
+def test_a_member_of_etcd_that_was_off_while_all_moved_in_turn_joins_the_other_two(members):
+    a, b, c = members
+    a.power_off()
+    for server, hosts in (b, (1, 12, 3)), (c, (1, 12, 13)):
+        server.power_off()
+        move(members, hosts)
+        server.install()
+        await_members(b, c)
+        # After one more entry, no power cut can make a member forget that the new address was agreed.
+        CONTENT.wait_for(lambda: ask_member(server, "kv/deleterange", {"key": "none"}), 30)
+    move(members, (11, 12, 13))
+    a.install()
+    assert_are_one_store(members)
+
+
+def test_a_member_of_etcd_that_was_replaced_can_be_put_back(members, tmp_path):
+    a, b, c = members
+    c.power_off()
+    index = deployed(tmp_path, tmp_path / "show.toml", MACHINES.replace('"c", host = "10.9.0.3"', '"e", host = "10.9.0.5"'))
+    e = Server(a.hall, {**index["machines"][2], "nodes": []}).install()
+    await_members(a, b, e)
+    e.power_off()
+    deployed(tmp_path, tmp_path / "show.toml", MACHINES)
+    c.install()
+    assert_are_one_store(members)
 
 
 def test_a_machine_that_replaces_a_member_of_etcd_gets_its_vote_and_keeps_it(servers, tmp_path):
