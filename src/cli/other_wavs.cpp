@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "show/file/document.hpp"
+#include "show/wav_place.hpp"
 
 namespace corvane::cli {
 namespace {
@@ -43,6 +44,14 @@ std::string input_alarms_in(const std::string& health) {
   return advice;
 }
 
+/// A file that is missing says nothing of its neighbours, which may be playing. A missing folder does.
+bool is_among(const fs::path& file, const std::string& alarms) {
+  for (fs::path folder = file.parent_path(); folder.has_relative_path(); folder = folder.parent_path()) {
+    if (alarms.find(show::no_such_folder(folder)) != std::string::npos) return true;
+  }
+  return alarms.find(file.string()) != std::string::npos;
+}
+
 }  // namespace
 
 std::set<std::string> other_wavs(const show::Show& file, const std::string& exported,
@@ -62,8 +71,7 @@ std::set<std::string> other_wavs(const show::Show& file, const std::string& expo
         continue;
       }
       if (!unreadable) unreadable = input_alarms_in(health());
-      const std::string folder = path.substr(0, path.size() - tail.size() + 1);
-      if (unreadable->find(folder) != std::string::npos) others.insert(stream.wav_name);
+      if (is_among(path, *unreadable)) others.insert(stream.wav_name);
     }
   }
   return others;

@@ -14,6 +14,17 @@ namespace {
 constexpr int kRoundsBetweenTries = 100;
 constexpr std::size_t kMostTroubles = 8;
 
+Error with_missing_folder(Error error, const std::filesystem::path& file) {
+  std::filesystem::path folder;
+  for (const std::filesystem::path& part : file.parent_path()) {
+    folder /= part;
+    if (std::error_code unreadable; std::filesystem::is_directory(folder, unreadable)) continue;
+    error.message += show::no_such_folder(folder);
+    break;
+  }
+  return error;
+}
+
 }  // namespace
 
 std::vector<std::filesystem::path> places_of(const control::Input& input, const std::filesystem::path& folder) {
@@ -63,8 +74,9 @@ void InputFiles::read_files(const std::stop_token& stop) {
 
 Result<> InputFiles::read(File& file, const Files& files) const {
   if (!file.player || (file.has_failed() && !file.is_read)) {
-    Result<FilePlayer> player = FilePlayer::open(first_found(file.places), file.channels);
-    if (!player) return tl::unexpected(player.error());
+    const std::filesystem::path place = first_found(file.places);
+    Result<FilePlayer> player = FilePlayer::open(place, file.channels);
+    if (!player) return tl::unexpected(with_missing_folder(player.error(), place));
     file.player = std::move(*player);
   }
   const media::SampleTime count = count_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
 
 namespace corvane::show {
 
@@ -22,6 +23,11 @@ inline std::filesystem::path undeployed_name(const std::filesystem::path& name) 
   std::filesystem::path original = name.string().starts_with("wavs/_up/") ? "" : "/";
   for (const std::filesystem::path& part : name.lexically_relative("wavs")) original /= part == "_up" ? ".." : part;
   return original;
+}
+
+/// Ends a sender's complaint about a file, if it can read nothing in that folder. `show apply` looks for these words.
+inline std::string no_such_folder(const std::filesystem::path& folder) {
+  return "; the folder \"" + folder.string() + "\" is missing";
 }
 
 }  // namespace corvane::show

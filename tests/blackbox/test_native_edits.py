@@ -122,6 +122,31 @@ def test_a_sender_with_no_show_file_follows_its_wav_to_another_folder_unless_tha
     plant.await_noise(amp, "amp", other)
 
 
+@pytest.mark.parametrize("lost", ["file", "folder"])
+def test_a_second_laptop_moves_only_the_wavs_that_their_sender_has_lost(hall, lost):
+    plant = EditedPlant(hall, MUSIC, "")
+    plant.start_controller()
+    command = (CORVANE, "device", "box", "--red", "red", "--blue", "blue", "--disk", hall.folder / "box.disk")
+    box, _ = plant.machines["box"].start(*command), plant.start_device("amp")
+    server, laptop = hall.folder / "s", hall.folder / "l"
+    server.mkdir()
+    for name in "one", "two":
+        write_noise(server / f"{name}.wav")
+    streams = [MUSIC.replace("music.wav", "../music.wav"), MUSIC.replace("music", "one"), MUSIC.replace("music", "two")]
+    plant.apply(plant.write("s/show.toml", ", ".join(streams), ""))
+    shutil.copytree(server, laptop)
+
+    box.interrupt()
+    (server / "two.wav").unlink() if lost == "file" else shutil.rmtree(server)
+    plant.machines["box"].start(*command).await_that(lambda: "input" in {alarm["cause"] for alarm in plant.get("health")["alarms"]})
+    # The laptop cannot see the sender's folder.
+    hidden = ("unshare", "--mount", "sh", "-c", 'mount -t tmpfs tmpfs "$0" && exec "$@"', server) * (lost == "file")
+    done = plant.machines["control"].run(*hidden, CORVANE, "show", "apply", laptop / "show.toml", "--wait", hall.pace.limit(30), "--controller", API)
+    assert done.returncode == 0, done.stdout + done.stderr
+    wavs = re.findall('wav = "(.*)"', plant.ask("route", "export").stdout)
+    assert wavs[1:] == [str((server if lost == "file" else laptop) / "one.wav"), str(laptop / "two.wav")]
+
+
 def test_a_box_that_its_file_no_longer_names_goes_by_its_disk(hall):
     plant = EditedPlant(hall, MUSIC, '{ stream = "music", to = "amp" }')
     plant.start_controller()
