@@ -14,7 +14,7 @@ constexpr TrueTime kBegan{1'800'000'000'000'000'000};
 constexpr std::string_view kMachines = "abcde";
 
 /// a is red's hub, and b is blue's. Each machine has one node, which sends the stream of its number.
-bool is_excused(char from, char to, const std::string& events, bool has_hubs = true) {
+bool is_excused(char from, char to, const std::string& events, bool has_hubs = true, bool red_hub_has_run = true) {
   const evidence::Scratch folder;
   FaultRecord record{folder.path() / "faults.toml"};
   std::ofstream(record.file) << "event = [" << events << "]\n";
@@ -27,6 +27,7 @@ bool is_excused(char from, char to, const std::string& events, bool has_hubs = t
     if (has_hubs && machine != 1) record.hubs.blue[machine] = 1;
     accounts[machine].header.node.name = name;
     accounts[machine].captured[machine] = {};
+    if (name == "a" && red_hub_has_run) accounts[machine].lives.emplace_back().booted = kBegan - 1h;
   }
   RouteAccount route{.stream = static_cast<StreamId>(kMachines.find(from)),
                      .cadence = media::Cadence(media::AudioFormat{})};
@@ -54,6 +55,11 @@ TEST(ARecordedFault, ExcusesARouteOnlyWhileBothItsWaysThroughTheHubsAreCut) {
   EXPECT_FALSE(is_excused('c', 'd', fault("pause", "'a'")));
   EXPECT_FALSE(is_excused('c', 'd', fault("pause", "'a'") + fault("pause", "'b'", "40s")));
   EXPECT_FALSE(is_excused('c', 'd', fault("partition", "'c', 'd'"), false));
+}
+
+TEST(ARecordedFault, OfAHubThatLeavesNoEvidenceDoesNotLastForEver) {
+  EXPECT_FALSE(
+      is_excused('c', 'd', fault("pause", "'b'") + "{ at = '5s', do = 'power-off', machine = 'a' }", true, false));
 }
 
 }  // namespace

@@ -29,18 +29,19 @@ Spans off_or_starting(const Account& account, const std::vector<TrueTime>& power
   return account.lives.empty() ? times : times + between(off, TrueTime::never());
 }
 
-/// A machine's switches leave no evidence, and start with its nodes.
+/// A machine's switches leave no evidence, and start with its nodes. If those have left none, it may be back at once.
 TrueTime next_start(const FaultRecord& record, std::span<const Account> accounts, show::MachineId machine,
                     TrueTime after) {
-  TrueTime start = TrueTime::never();
+  std::optional<TrueTime> start;
   for (const Account& account : accounts) {
     const auto home = record.homes.find(account.name());
     if (home == record.homes.end() || home->second != machine) continue;
     for (const Life& life : account.lives) {
-      if (life.booted > after) start = std::min(start, life.booted + kReturn);
+      const TrueTime back = life.booted > after ? life.booted + kReturn : TrueTime::never();
+      start = std::min(start.value_or(back), back);
     }
   }
-  return start;
+  return start.value_or(after);
 }
 
 /// The machines on the way, with both ends. With no hubs the way is direct.
