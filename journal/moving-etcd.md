@@ -15,4 +15,8 @@ Each member waits until it has read all three revisions twice, 2 s apart, with n
 It starts with `--force-new-cluster`. The others see a quorum that does not list them, set their data aside as `member.before`, and join as empty members do.
 
 It needs all three, though two would hold all that was acknowledged, because two different pairs could choose two winners.
-A write that no member had yet recorded as committed is dropped. That takes a power cut at all three within about 100 ms of it, and the controller treats it as a store that has gone back.
+It never starts alone while another member has a quorum. It gives that one its new address instead.
+
+`--force-new-cluster` drops the log's entries beyond the recorded commit, and etcd records a commit only with the next entry. So after any power cut the last write is dropped from the log, however old it is.
+The first design missed that. The database still has the write, so the member now takes a snapshot first, and [those that join get the database](bugs/bug-etcd-members-differed-after-one-started-alone.md).
+A write that is not yet in any database is lost. That takes a power cut at all three within about 100 ms of it, and the controller treats it as a store that has gone back.

@@ -267,6 +267,23 @@ TEST(Trunk, FollowsACallerWhoseAddressChangesAndRepairsWhatWentToTheOldOne) {
   EXPECT_EQ(cable.listener.trunk->status().peer, cable.caller.address);
 }
 
+// The test above has time for only two repeats of what the move lost, so at 2% loss other seeds lose a batch.
+TEST(Trunk, RepairsAllThatAChangeOfAddressAloneHasLost) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Cable cable(seed);
+    cable.set({rough(40ms, 1ms).delay});
+    cable.listener.settings.latency = cable.caller.settings.latency = 300ms;
+    cable.connect();
+    Flow flow(cable, cable.listener, cable.caller);
+    flow.carry(1s);
+    cable.caller.address = {wire::Ipv4::of(203, 0, 113, 9), 1234};
+    flow.carry(500ms);
+    cable.pass(300ms);
+    EXPECT_EQ(flow.owed.size(), 0) << seed;
+    EXPECT_LT(flow.slowest, 300ms) << seed;
+  }
+}
+
 TEST(Trunk, ADatagramThatWasHeldBackDoesNotMoveTheCaller) {
   Cable cable;
   cable.connect();
