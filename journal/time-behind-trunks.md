@@ -15,7 +15,7 @@ So a backup led with an old estimate, an order was never obeyed, a remote site's
 So it leads with its sample clock, and adds the distance from its estimate to its error.
 
 **The other machines** then see a time that is off by the new leader's error and by both of their own paths'. Renumbering is for another time, and costs a skip. This is the same time, and no alignment is assured either way.
-So they slew if the estimate has moved by no more than those errors explain, up to 10 ms. That limit keeps a slew to 20 s, and its bite from the latency small.
+So they slew, by up to 10 ms. At first that was only as far as those errors explained, which [was too little](bugs/bug-unlike-paths-skip-sound-after-an-outage.md). The limit keeps a slew to 20 s, and its bite from the latency small.
 
 **The sweep** makes one of six paths creep by 1.8, 4 or 9 ms, on round trips of 0.3, 2 and 40 ms. Then it kills the leader or orders a takeover, drains the queue, and orders the lead back. No sample clock is renumbered, in 450 seeds.
 On real processes the lead was ordered to a remote site and back, over a path of 44 ms one way and 36 the other. No sample was skipped. `status` said FAILING for the first five looks after each order, a second or so apart, probably while the new leader's inherited error stood.

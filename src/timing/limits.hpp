@@ -42,7 +42,7 @@ inline constexpr double kAccurateNs = 5'000;
 
 inline constexpr double kFastestSlew = 500e-6;
 
-/// Behind a trunk, a sample clock slews this much further before it is renumbered, if its paths' errors explain that.
+/// Behind a trunk, a sample clock slews this much further before it is renumbered.
 inline constexpr Duration kLongestTrunkSlew = 10ms;
 
 /// The fastest that a leader changes show time's rate, to follow a reference, in ppb a second.

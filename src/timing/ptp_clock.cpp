@@ -249,10 +249,8 @@ Duration PtpClock::leeway_of(const SampleClock& samples, LocalTime now) const {
   const std::optional<Estimate>& estimate = election_.estimate();
   if (!timeline() || !estimate || !last_target_ || !samples.count()) return 0ns;
   const bool still_slews = last_target_->leeway > 0ns && samples.is_off_course(now);
-  if (last_targets_founding_ != election_.founding() || !(estimate->uncertainty.crosses_trunk || still_slews))
-    return 0ns;
-  const Duration left = abs(last_target_->time.show_time(now) - samples.show_time()->show_time(now));
-  return std::min(left + last_target_->error + from_nanoseconds(estimate->uncertainty.inherited), kLongestTrunkSlew);
+  const bool is_same_time = last_targets_founding_ == election_.founding();
+  return is_same_time && (estimate->uncertainty.crosses_trunk || still_slews) ? kLongestTrunkSlew : 0ns;
 }
 
 Duration PtpClock::best_times_error(LocalTime now) const {

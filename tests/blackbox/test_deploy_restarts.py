@@ -24,6 +24,14 @@ def replace_disk(server):
     server.install()
 
 
+@pytest.fixture(autouse=True)
+def no_stores_are_left(tmp_path):
+    """Each member reserves over 100 MB for its log."""
+    yield
+    for folder in list(tmp_path.rglob("wal")):
+        shutil.rmtree(folder, ignore_errors=True)
+
+
 @pytest.fixture
 def servers(tmp_path):
     write_noise(tmp_path / "music.wav")

@@ -361,6 +361,31 @@ TEST(ClocksOnTrunks, TakeOverWhenOrderedOrNeededAndSkipNoSoundWhicheverPathHasCr
   }
 }
 
+TEST(ClocksOnTrunks, SkipNoSoundAfterAnOutageWhereRedIsSlowerOneWayAndBlueTheOther) {
+  for (const int seed : test::seeds(8)) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    Plant plant(4, creeping(150us, 0ns, {}), seed);
+    const std::size_t site = 2 + seed % 2;
+    const auto set_its_paths = [&](const Conditions& slow, const Conditions& quick) {
+      plant.set(site, 0, slow);
+      plant.set(0, site, quick);
+      plant.set(site, 1, quick);
+      plant.set(1, site, slow);
+    };
+    set_its_paths(creeping(10ms, 0ns, {}), creeping(2ms, 0ns, {}));
+    plant.pass(10s);
+    const std::vector<std::int64_t> before = plant.renumberings();
+    for (int outage = 0; outage < 6; ++outage) {
+      set_its_paths({.loss = 1}, {.loss = 1});
+      plant.pass(1ms * (500 + random.below(2500)));
+      set_its_paths(creeping(10ms, 0ns, {}), creeping(2ms, 0ns, {}));
+      plant.pass(3s);
+      ASSERT_EQ(plant.renumberings(), before);
+    }
+  }
+}
+
 TEST(ClocksOnTrunks, AreSetWithin10SOverARoundTripOf80Ms) {
   Plant plant(3, rented(40ms), 1);
   plant.pass(10s);
