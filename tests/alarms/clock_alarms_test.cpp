@@ -59,6 +59,7 @@ TEST(AClockBehindATrunk, IsWellUntilItsBoundTakesAQuarterOfTheLatency) {
     std::vector<std::string> notes = notes_on_clocks(scene, clocks_at_their_best(scene));
     const Cause cause = slew_left > 0s && notes.empty() ? Cause::wrong_time : Cause::clock_adrift;
     EXPECT_EQ(std::ranges::count(alarms, cause, &Alarm::cause), notes.empty() ? 1 : 0);
+    EXPECT_EQ(std::ranges::count(alarms, Cause::wrong_time, &Alarm::cause), cause == Cause::wrong_time ? 1 : 0);
     return notes;
   };
   EXPECT_THAT(notes_if_well(3, 2ms), testing::ElementsAre(testing::ContainsRegex("crosses trunks.* 2.0 ms")));
