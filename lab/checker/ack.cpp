@@ -84,7 +84,7 @@ class Claim {
     if (!adds && !could_leave() && !excuse_if(context_.report, "unknown-route", may_remove_unknown()))
       complain("its removal could not reach both networks at once");
     if (witnessed && request_.reply.stamp && !request_.is_apply() && request_.settled.contains(rack_.node) &&
-        !excuse_if(context_.report, "crowded-switch", !is_alone()))
+        !excuse_if(context_.report, "crowded-switch", !is_undisturbed()))
       judge_switch(*request_.reply.stamp);
   }
 
@@ -197,7 +197,8 @@ class Claim {
       return times != box_.arriving.end() && intersects(times->second, wait());
     });
     // A rig takes files that nobody foresaw, and the witness does not know a stream by the groups that those give it.
-    const bool may_be_unseen = box_.arriving.empty() || context_.report.manifest.world != "sim";
+    const bool may_be_unseen =
+        box_.arriving.empty() || (context_.report.manifest.world != "sim" && !context_.versions.empty());
     return legs == std::ssize(kLegs) || (legs == 0 && may_be_unseen);
   }
 
@@ -230,15 +231,50 @@ class Claim {
     return !whole.empty();
   }
 
-  /// Whether whatever the receiver did during the wait must be this request's doing.
+  Span time_around() const { return between(step_.may - kSettled, request_.closed); }
+
+  static Span while_open(const Step& step) {
+    return between(step.may, std::min(step.request->closed, step.may + 1h) + 1ns);
+  }
+
+  bool is_undisturbed() const {
+    return request_.first_asked == request_.accepted && !intersects(outages_of(context_, box_.node), time_around()) &&
+           !intersects(box_.expected.behind(), time_around());
+  }
+
+  /// Whether no other request can have held this one up.
   bool is_alone() const {
-    const Span around = between(step_.may - kSettled, request_.closed);
-    const auto meddles = [&](const Step& other) {
-      return &other != &step_ &&
-             intersects(between(other.may, std::min(other.request->closed, other.may + 1h) + 1ns), around);
-    };
-    return request_.first_asked == request_.accepted && !intersects(outages_of(context_, box_.node), around) &&
-           !intersects(box_.expected.behind(), around) && std::ranges::none_of(rack_.expected.steps(), meddles);
+    return std::ranges::none_of(rack_.expected.steps(), [&](const Step& other) {
+      return &other != &step_ && intersects(while_open(other), time_around());
+    });
+  }
+
+  /// An edit of a part of a route starts the rest again.
+  bool may_touch(const Request& other, const Spell& spell) const {
+    if (other.head.deed != evidence::Deed::patch || other.restores) return true;
+    if (!other.edits.contains(rack_.node)) return false;
+    Spans outputs;
+    for (const evidence::Edited& edit : other.edits.at(rack_.node))
+      outputs += Span{edit.output, edit.output + std::max<std::int64_t>(edit.channels, 1)};
+    return intersects(outputs, spell.feed.outputs()) || std::ranges::any_of(box_.spells, [&](const Spell& it) {
+             return intersects(between(it.started, it.stopped), time_around()) &&
+                    intersects(outputs, it.feed.outputs()) && intersects(it.feed.outputs(), spell.feed.outputs());
+           });
+  }
+
+  /// Whether another request may have stopped the route, or else begun it. One that was on time did so on its sample.
+  bool is_anothers_doing(const Spell& spell, bool is_its_stop, std::int64_t renumbering) const {
+    const TrueTime at = is_its_stop ? spell.stopped : spell.started;
+    return std::ranges::any_of(rack_.expected.steps(), [&](const Step& other) {
+      const Request& it = *other.request;
+      if (&other == &step_ || !intersects(while_open(other), between(at - kSettled, at + 1ns)) || !may_touch(it, spell))
+        return false;
+      const bool was_on_time = it.is_acknowledged() && !it.is_apply() && !it.is_retry() && it.reply.stamp &&
+                               it.settled.contains(rack_.node) && !it.settled.at(rack_.node).late;
+      if (!was_on_time) return true;
+      const std::int64_t sample = *it.reply.stamp - renumbering;
+      return at <= it.closed && (is_its_stop ? spell.until == sample : spell.from >= sample);
+    });
   }
 
   /// The show that a controller founded during the wait, or null.
@@ -321,6 +357,7 @@ class Claim {
     if (excuse_if(context_.report, "crowded-switch", std::ranges::any_of(context_.sample_clocks, renumbered))) return;
     const ShowVersion* founded = founded_meanwhile();
     if (request_.settled.at(rack_.node).late) {
+      if (excuse_if(context_.report, "crowded-switch", !is_alone())) return;
       const bool knew_no_time = contains(box_.without_time, (step_.may + kStartUp).ns);
       const bool store_failed = intersects(context_.history.store_outages(), wait());
       const bool on_another_time = context_.on_another_time.contains({&request_, rack_.node});
@@ -334,8 +371,10 @@ class Claim {
     for (const Spell& spell : box_.spells) {
       const bool is_new =
           !contains(step_.before.allowing(context_.versions.original_of(spell.feed)), spell.feed.outputs());
-      const bool stops_off = contains(waiting, spell.stopped.ns) && spell.until > spell.from && spell.until != stamp;
-      const bool starts_early = contains(waiting, spell.started.ns) && is_new && spell.from < stamp;
+      const bool stops_off = contains(waiting, spell.stopped.ns) && spell.until > spell.from && spell.until != stamp &&
+                             !is_anothers_doing(spell, true, show_stamp - stamp);
+      const bool starts_early = contains(waiting, spell.started.ns) && is_new && spell.from < stamp &&
+                                !is_anothers_doing(spell, false, show_stamp - stamp);
       if (!stops_off && !starts_early) continue;
       if (founded && excuse_if(context_.report, "crowded-switch",
                                (!stops_off || is_ended_by(*founded, spell)) &&
@@ -388,6 +427,28 @@ bool has_another_time(const CheckContext& context, Duration offset, bool earlier
     }
   }
   return false;
+}
+
+/// A store that lacks some of the history cannot ask a receiver that has been removed how a request ended there.
+bool may_be_unknowable(const CheckContext& context, const evidence::Told& told, TrueTime at) {
+  const auto is_earlier = [&](TrueTime loss) { return loss <= at; };
+  if (!context.has_separate_stores && std::ranges::none_of(store_losses(context), is_earlier)) return false;
+  const auto is_removed = [&](NodeId node) {
+    const auto has_it = [&](const ShowVersion* it) { return it->nodes.contains(node); };
+    const auto lacks_it = [&](const Lineage::Version* it) {
+      return it->led <= at && !has_it(&context.versions.at(it->show));
+    };
+    return context.is_device(node) && std::ranges::any_of(context.lineage.all(), lacks_it) &&
+           std::ranges::any_of(context.versions.all(), has_it);
+  };
+  return std::ranges::any_of(context.requests.all(), [&](const Request& it) {
+    for (NodeId node = 0; it.head.request == told.request && node < context.node_count(); ++node) {
+      const bool may_have_a_part = it.head.deed != evidence::Deed::patch || it.restores || it.names_missing_outputs ||
+                                   it.edits.contains(node) || it.settings.contains(node);
+      if (may_have_a_part && is_removed(node)) return true;
+    }
+    return false;
+  });
 }
 
 }  // namespace
@@ -446,11 +507,8 @@ void judge_answers(CheckContext& context) {
     waits.try_emplace(request.head.request, std::max(request.closed - request.first_asked - held, 0ns));
   }
   for (const auto& [at, told] : context.requests.told()) {
-    // The crew was told that the outcome cannot be known, which takes a store that lacks some of the history.
-    const auto is_earlier = [&, told_at = at](TrueTime loss) { return loss <= told_at; };
-    if (told.outcome == control::Outcome::unavailable && pending.contains(told.request) &&
-        (context.has_separate_stores || std::ranges::any_of(store_losses(context), is_earlier)))
-      pending[told.request] = false;
+    if (told.outcome == control::Outcome::unavailable && pending.contains(told.request) && pending[told.request])
+      pending[told.request] = !excuse_if(context.report, "unknown-outcome", may_be_unknowable(context, told, at));
     if (told.outcome != control::Outcome::acknowledged) continue;
     if (const auto wait = waits.find(told.request); wait != waits.end()) {
       wait->second = told.took;

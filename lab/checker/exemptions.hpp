@@ -75,12 +75,13 @@ inline constexpr auto kExemptions = std::to_array<ExemptionRow>({
     {"unknown-route", Promise::ack, Unit::cases, "an apply cannot wait for a route that the store has lost"},
     {"earlier-try", Promise::ack, Unit::cases, "the receiver took an earlier try, which named fewer outputs"},
     {"late-for-scene", Promise::ack, Unit::cases, "a fault or another time made a receiver late for a scene"},
-    {"crowded-switch", Promise::ack, Unit::cases, "another request, a restart or a renumbering was near a switch"},
+    {"crowded-switch", Promise::ack, Unit::cases, "a restart, a renumbering or a retry was near a switch, or it was late beside others"},
     {"superseded-after-loss", Promise::ack, Unit::cases, "a retry, a lost copy or a new leader came in between"},
     {"expired-tone", Promise::ack, Unit::cases, "a tone's time may have run out before its receiver had it"},
     {"misfit-edit", Promise::ack, Unit::cases, "an edit may not have fitted the routes that it found"},
     {"failed-over-again", Promise::ack, Unit::cases, "a reverted output failed over again"},
     {"forgotten-outcome", Promise::ack, Unit::cases, "an outcome changed after the store and a receipt were lost"},
+    {"unknown-outcome", Promise::ack, Unit::cases, "the store had been lost, and a receiver of the request removed"},
 
     {"earlier-table", Promise::keep, Unit::cases, "both copies of a table with acknowledged changes were lost"},
 });

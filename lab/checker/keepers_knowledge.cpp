@@ -33,21 +33,37 @@ Span with_another_table(const CheckContext& context, NodeId device, Span behind)
   return {};
 }
 
+/// The time from when a controller or a keeper can first have told the device something, at `since` or later.
+Span once_in_reach(const CheckContext& context, NodeId device, TrueTime since) {
+  const bool has_other_keepers = !context.requests.applies().empty() || !context.kept_tables.empty();
+  TrueTime told = TrueTime::never();
+  for (NodeId node = 0; node < context.node_count() && told > since; ++node) {
+    const show::Node& it = context.show.nodes[node];
+    const bool may_keep = has_other_keepers ? context.is_device(node) || context.is_grandmaster(node) : it.keeper;
+    if (node == device || (!may_keep && it.role != show::Role::controller)) continue;
+    const Spans open = Spans(between(since, TrueTime::never())) - surely_apart(context, node, device);
+    if (!open.empty()) told = std::min(told, TrueTime{first(open)});
+  }
+  return between(told, TrueTime::never());
+}
+
 }  // namespace
 
 Spans may_be_outdated(const CheckContext& context, NodeId device, const ExpectedRoutes& expected,
                       const Spans& unconfirmed) {
-  Spans times = mapped(expected.behind(), [&](Span span) { return with_another_table(context, device, span); });
+  Spans times = mapped(expected.behind(), [&](Span span) {
+    return with_another_table(context, device, span) & once_in_reach(context, device, start_of(span));
+  });
   // A keeper that was away when both copies went back still knows of what was lost.
   if (!expected.double_losses().empty())
-    times += between(std::ranges::min(expected.double_losses()), TrueTime::never());
+    times += once_in_reach(context, device, std::ranges::min(expected.double_losses()));
   times &= unconfirmed;
   if (context.runs.contains(device) && !context.versions.empty()) {
     for (const auto& [span, run] : spans_of(context.runs.at(device))) {
       for (const Lineage::Version* later : context.lineage.all()) {
         if (later->led < end_of(span) && !context.lineage.includes(run.version, later->id) &&
             differs_for(context, device, run, *later))
-          times += span & between(later->led, TrueTime::never());
+          times += span & once_in_reach(context, device, later->led);
       }
     }
   }

@@ -5,7 +5,7 @@
 
 namespace corvane::checker {
 
-/// When a keeper may have known of a table, a latency or a birth of the device that the device lacked.
+/// When a keeper may have told the device of a table, a latency or a birth that it lacked.
 Spans may_be_outdated(const CheckContext& context, NodeId device, const ExpectedRoutes& expected,
                       const Spans& unconfirmed);
 

@@ -24,6 +24,10 @@ constexpr Setting kAudible[] = {Setting::mute, Setting::gain, Setting::polarity}
 constexpr Duration kMuteLimit = 100ms;
 /// A mute that its leader has forgotten may last this long after its receiver has taken an unmute.
 constexpr Duration kLostMute = 4s;
+/// A controller that does not lead goes on sending a mute or an unmute for this long after each try.
+constexpr Duration kLeaderlessPatience = 1s;
+/// A client's tries of one request are no further apart.
+constexpr Duration kBetweenTries = 5s;
 /// A source that a restore has replaced may sound for this long, with its delay, if the restore was not waited for.
 constexpr Duration kLongestTail = Duration{1s} * media::kMaxDelaySamples / media::kSampleRate + 3s;
 /// A change is heard within this of its record.
@@ -76,8 +80,8 @@ bool is_in_every_try(const CheckContext& context, const Request& request, NodeId
                      Setting setting) {
   const auto may_have_taken = [&](const Request& it) {
     const NodeId cables = cables_of(context, place, request.closed);
-    return it.accepted <= request.accepted ||
-           (!it.was_refused() &&
+    return !it.was_refused() &&
+           (it.accepted <= request.accepted ||
             when_stepped(context, cables, it, control::TableCause::took, it.accepted) <= request.closed);
   };
   return std::ranges::all_of(context.requests.all(), [&](const Request& it) {
@@ -122,6 +126,48 @@ TrueTime end_of_lost_mute(const CheckContext& context, NodeId cables, std::int64
     if (disk == show::DiskState::empty && started > last_sent) return std::min(unmuted, started);
   }
   return unmuted;
+}
+
+/// When some controller can first have delivered what it was sending with no leader from `sent` on.
+TrueTime first_delivery(const CheckContext& context, NodeId cables, TrueTime sent) {
+  Spans open;
+  for (const NodeId controller : controllers_of(context.show))
+    open += Spans(between(sent, sent + kLeaderlessPatience)) - surely_apart(context, controller, cables);
+  return open.empty() ? TrueTime::never() : TrueTime{first(open)};
+}
+
+/// Whether it must have been delivered, whichever of the running controllers was sending it.
+bool is_surely_delivered(const CheckContext& context, NodeId cables, TrueTime sent) {
+  return std::ranges::all_of(controllers_of(context.show), [&](NodeId controller) {
+    return !context.history.node(controller).life_at(sent) || std::ranges::any_of(kLegs, [&](Leg leg) {
+      const Spans trouble = troubled(context, show::path_between(context.show, controller, cables, leg));
+      return !intersects(trouble, between(sent, sent + kLeaderlessPatience));
+    });
+  });
+}
+
+/// When a mute that was sent with no leader may have been in force.
+Spans leaderless_mutes(const CheckContext& context, NodeId cables, std::int64_t output) {
+  const std::set<NodeId> places = places_on(context, cables);
+  std::vector<TrueTime> mutes;
+  std::vector<TrueTime> unmutes;
+  TrueTime last_unmute = TrueTime{} - kBetweenTries;
+  for (const auto& [sent, edit] : context.requests.leaderless_mutes()) {
+    if (!places.contains(edit.receiver) || !sets(edit, Setting::mute, output)) continue;
+    if (edit.value != 0) mutes.push_back(sent);
+    // Another try of an unmute is as old as its first, and lifts no mute that came between them.
+    if (edit.value == 0 && sent >= std::exchange(last_unmute, sent) + kBetweenTries &&
+        is_surely_delivered(context, cables, sent))
+      unmutes.push_back(sent);
+  }
+  Spans times;
+  for (const TrueTime sent : mutes) {
+    TrueTime end = end_of_lost_mute(context, cables, output, sent);
+    if (const auto unmute = std::ranges::upper_bound(unmutes, sent); unmute != unmutes.end())
+      end = std::min(end, *unmute + kLeaderlessPatience);
+    times += between(std::min(first_delivery(context, cables, sent), end), end);
+  }
+  return times;
 }
 
 /// Whether the output surely had the very source that a restore gives it, or surely had none and gets none.
@@ -169,6 +215,20 @@ bool is_quieter(Setting setting, std::int32_t one, std::int32_t other) {
   return setting == Setting::mute ? one > other : setting == Setting::gain && one < other;
 }
 
+/// The turns in which the table took a request for that level, if it lost a source of the output in the same turn.
+std::vector<TrueTime> turns_with_level(const CheckContext& context, const Rack& rack, std::int64_t output,
+                                       Setting setting, std::int32_t level) {
+  std::vector<TrueTime> turns;
+  const std::vector<Tail> tails = tails_of(context, rack, output);
+  for_each_edit(context, rack.node, output, setting, [&](const Request& request, const Adjusted& edit) {
+    if (edit.value != level) return;
+    const TrueTime took = when_stepped(context, rack.node, request, control::TableCause::took, request.accepted);
+    const auto follows = [&](const Tail& it) { return took <= it.stopped && it.stopped - took < kLatestChange; };
+    if (std::ranges::any_of(tails, follows)) turns.push_back(took);
+  });
+  return turns;
+}
+
 /// A level rises only once the sources that its output has lost have played out. `wrong` says where to look.
 template <class Values>
 void allow_late_rises(const CheckContext& context, const Rack& rack, std::int64_t output, Setting setting,
@@ -186,8 +246,15 @@ void allow_late_rises(const CheckContext& context, const Rack& rack, std::int64_
     }
   }
   for (const auto& [quiet, times] : wrong) {
-    for (const Wait& wait : times.empty() ? std::vector<Wait>{} : waits_of(context, rack, output)) {
-      // A table may have had a level for no time at all, between two requests of one turn.
+    if (times.empty()) continue;
+    // A table may have had a level for no time at all, between two requests of one turn.
+    for (const TrueTime turn : turns_with_level(context, rack, output, setting, quiet)) {
+      for (const auto& [value, its_times] : asked) {
+        if (is_quieter(setting, quiet, value))
+          allowed[quiet] += its_times & between(turn, latest_rise(context, rack, output, turn));
+      }
+    }
+    for (const Wait& wait : waits_of(context, rack, output)) {
       bool may_have_had_it = wait.is_resumed && quiet == 0;
       for_each_edit(context, rack.node, output, setting, [&, level = quiet](const Request& it, const Adjusted& edit) {
         may_have_had_it |= edit.value == level && it.accepted < wait.tail.known_over &&
@@ -296,12 +363,7 @@ Spans LevelJudge::early_mutes(const Rack& rack, std::int64_t output) const {
       if (loss > request.accepted && again != TrueTime::never()) times += between(loss, again);
     }
   });
-  const std::set<NodeId> places = places_on(context_, cables);
-  for (const auto& [sent, edit] : context_.requests.leaderless_mutes()) {
-    if (places.contains(edit.receiver) && sets(edit, Setting::mute, output))
-      times += between(sent, end_of_lost_mute(context_, cables, output, sent));
-  }
-  return times;
+  return times + leaderless_mutes(context_, cables, output);
 }
 
 void LevelJudge::judge_output(const Rack& rack, std::int64_t output, const Spans& sounding) {

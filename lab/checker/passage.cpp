@@ -46,6 +46,13 @@ Spans blocked(const CheckContext& context, const std::vector<show::Hop>& path, w
   });
 }
 
+Spans surely_apart(const CheckContext& context, NodeId sender, NodeId receiver) {
+  Spans times(Span{-kForever, kForever});
+  for (const Leg leg : kLegs)
+    times &= blocked(context, show::path_between(context.show, sender, receiver, leg), wire::Traffic::control);
+  return times;
+}
+
 Spans out_of_touch(const CheckContext& context, NodeId device) {
   return out_of_reach(context, device) + prolonged(context.history.store_outages(), kTakeOver);
 }

@@ -9,6 +9,9 @@ namespace corvane::checker {
 /// When nothing of `traffic` can have come out of the far end of `path`.
 Spans blocked(const CheckContext& context, const std::vector<show::Hop>& path, wire::Traffic traffic);
 
+/// When no control message from `sender` can have reached `receiver`, on either network.
+Spans surely_apart(const CheckContext& context, NodeId sender, NodeId receiver);
+
 /// When any fault might have kept control messages from passing along `path`, either way.
 Spans troubled(const CheckContext& context, const std::vector<show::Hop>& path);
 

@@ -105,7 +105,7 @@ void Requests::hear(TrueTime at, const evidence::Adjusted& edit) {
     return;
   }
   if (asked_.head.request != 0) return asked_.settings[edit.receiver].push_back(edit);
-  if (edit.setting == control::Setting::mute && edit.value != 0) leaderless_mutes_.emplace_back(at, edit);
+  if (edit.setting == control::Setting::mute) leaderless_mutes_.emplace_back(at, edit);
 }
 
 bool Requests::is_sound(const evidence::Edited& edit) const {

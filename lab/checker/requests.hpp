@@ -89,7 +89,7 @@ class Requests {
   void list_applies();
   const std::vector<std::pair<TrueTime, evidence::Told>>& told() const { return told_; }
 
-  /// The mutes that controllers sent while they did not lead.
+  /// The mutes and unmutes that controllers sent while they did not lead.
   const std::vector<std::pair<TrueTime, evidence::Adjusted>>& leaderless_mutes() const { return leaderless_mutes_; }
 
   /// Whether neither it nor a retry of it was given a last word.

@@ -26,6 +26,10 @@ bool is_of_another_show(const CheckContext& context, VersionId id) {
          contains(context.with_another_show.at(*version->led_by), version->led.ns);
 }
 
+bool has_source(const evidence::Edited& edit) {
+  return edit.verb == control::Verb::add || edit.verb == control::Verb::swap || edit.verb == control::Verb::backup;
+}
+
 /// When the box had power, and said that it ran a version that `passes`.
 Spans times_said(const CheckContext& context, NodeId node, auto passes) {
   Spans times;
@@ -49,6 +53,33 @@ TrueTime first_heard(const CheckContext& context, TrueTime from, auto passes) {
   return first;
 }
 
+/// Whether a file, a kept table or a request has given the stream to some output by then.
+bool may_be_in_use(const CheckContext& context, StreamId stream, TrueTime by) {
+  const auto is_it = [&](StreamId it) { return context.versions.original_of(it) == stream; };
+  const auto feeds_it = [&](const auto& each) {
+    return std::ranges::any_of(each.second, [&](const Feed& it) { return it.either_source(is_it); });
+  };
+  const auto patches_it = [&](const auto& each) {
+    return std::ranges::any_of(each.second,
+                               [&](const evidence::Edited& it) { return has_source(it) && is_it(it.stream); });
+  };
+  const auto asks_for_it = [&](const Request& request) {
+    return request.accepted <= by && !request.was_refused() &&
+           (std::ranges::any_of(request.edits, patches_it) ||
+            std::ranges::any_of(request.scenes, [&](auto& it) { return std::ranges::any_of(it.second, patches_it); }));
+  };
+  return !context.kept_tables.empty() || std::ranges::any_of(context.requests.all(), asks_for_it) ||
+         std::ranges::any_of(context.versions.all(),
+                             [&](const ShowVersion* it) { return std::ranges::any_of(it->routes, feeds_it); });
+}
+
+bool is_in_some_table(const CheckContext& context, const Request& request) {
+  const auto takes_it = [&](const auto& step) { return step.second.key == request.head.request; };
+  return !context.has_table_steps() || std::ranges::any_of(context.table_steps, [&](const auto& box) {
+    return std::ranges::any_of(box.second, takes_it);
+  });
+}
+
 /// Whether `later` takes away a stream or an output that the request may have used, under the version that then led.
 bool undoes(const CheckContext& context, const Lineage::Version& later, const Request& request) {
   const evidence::NameKey led = context.lineage.show_of(context.lineage.latest_at(request.accepted));
@@ -58,24 +89,25 @@ bool undoes(const CheckContext& context, const Lineage::Version& later, const Re
     return change.channels_left(stream) < no_change.channels_left(stream) || change.outputs() < end;
   };
   // These do not name their routes.
-  if (request.head.deed == Deed::save_live || request.head.deed == Deed::recall)
-    return std::ranges::any_of(context.versions.at(led).streams, [&](const auto& it) { return cuts(0, it.first, 0); });
+  if (request.head.deed == Deed::save_live || request.head.deed == Deed::recall) {
+    return std::ranges::any_of(context.versions.at(led).streams, [&](const auto& it) {
+      return cuts(0, it.first, 0) && may_be_in_use(context, it.first, request.closed);
+    });
+  }
   return std::ranges::any_of(request.edits, [&](const auto& each) {
     return std::ranges::any_of(each.second, [&](const evidence::Edited& edit) {
-      const bool has_source =
-          edit.verb == control::Verb::add || edit.verb == control::Verb::swap || edit.verb == control::Verb::backup;
-      return has_source && cuts(each.first, context.versions.original_of(edit.stream), edit.output + 1);
+      return has_source(edit) && cuts(each.first, context.versions.original_of(edit.stream), edit.output + 1);
     });
   });
 }
 
-/// A store that lacked `version` for that `time` takes it for a fork, if to fetch it would undo what was asked
+/// A store that lacked `version` for that `time` takes it for a fork, if to fetch it would undo what a table took
 /// meanwhile. The crew must then keep it.
 bool awaits_consent(const CheckContext& context, VersionId version, Span time) {
   const Lineage& lineage = context.lineage;
   return std::ranges::any_of(context.requests.all(), [&](const Request& request) {
     if (!contains(time, request.accepted.ns) || request.was_refused() || lineage.latest_at(request.accepted) == 0 ||
-        lineage.includes(lineage.latest_at(request.accepted), version))
+        lineage.includes(lineage.latest_at(request.accepted), version) || !is_in_some_table(context, request))
       return false;
     return std::ranges::any_of(lineage.all(), [&](const Lineage::Version* it) {
       return it->led < start_of(time) && lineage.includes(it->id, version) && undoes(context, *it, request);

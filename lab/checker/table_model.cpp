@@ -60,7 +60,7 @@ void TableModel::patch(const Edit& edit, Span span, bool is_recall, const Reques
     if (edit.verb == Verb::delay) continue;
     if (!has_stream || edit.backup || output->stream != edit.stream ||
         output->channel != edit.channel + (output - first))
-      output->backup = edit.backup;
+      std::tie(output->backup, output->backed_up_by) = std::pair(edit.backup, request);
     output->stream = has_stream ? std::optional(edit.stream) : std::nullopt;
     output->channel = edit.channel + (output - first);
     output->continues = output != first || joins_below;
@@ -112,7 +112,7 @@ Spans TableModel::run(const std::vector<Edit>& edits, Outputs& outputs, const Re
   Spans sourced;
   for (const Edit& edit : edits) {
     if (edit.verb >= Verb::backup) {
-      touched += run_backup_edit(&edit == edits.data() ? edit : edit.following(*std::prev(&edit)), outputs);
+      touched += run_backup_edit(&edit == edits.data() ? edit : edit.following(*std::prev(&edit)), request, outputs);
       continue;
     }
     const bool clears_all = edit.count == length(kEveryOutput);
@@ -169,6 +169,7 @@ std::set<const Request*> TableModel::causes_of_difference(const TableModel& othe
   std::set<const Request*> causes;
   if (own.stream != theirs.stream || (own.stream && own.channel != theirs.channel)) causes.insert(own.patched_by);
   if (own.stream && own.delay_samples != theirs.delay_samples) causes.insert(own.delayed_by);
+  if (own.stream && own.backup && own.backup != theirs.backup) causes.insert(own.backed_up_by);
   causes.erase(nullptr);
   return causes;
 }

@@ -97,7 +97,7 @@ class TableModel {
   std::int64_t most_outputs() const { return most_outputs_; }
   /// The same, once the cues up to that sample have fired.
   AllowedRoutes routes_at(std::optional<std::int64_t> sample) const;
-  /// The requests whose source or delay makes that output sound otherwise than in `other`.
+  /// The requests whose source, backup or delay makes that output sound otherwise than in `other`.
   std::set<const Request*> causes_of_difference(const TableModel& other, std::int64_t output) const;
   const std::map<evidence::NameKey, std::shared_ptr<const Share>>& scenes() const { return scenes_; }
   const std::vector<Change>& armed() const { return armed_; }
@@ -141,6 +141,7 @@ class TableModel {
     const Request* delayed_by = nullptr;
     bool has_named_delay = false;  ///< by an edit, and not by a recall, a restore or a file
     std::optional<Feed::Backup> backup{};
+    const Request* backed_up_by = nullptr;
     control::OutputSettings settings{};
     std::int32_t last_restore = 0;  ///< the tag of the last that began, unless the output has been muted since
 
@@ -169,7 +170,7 @@ class TableModel {
                                   const Spans& keeping) const;
 
   // In table_model_backups.cpp.
-  static Spans run_backup_edit(const Edit& edit, Outputs& outputs);
+  static Spans run_backup_edit(const Edit& edit, const Request* request, Outputs& outputs);
   void cut_backups(const ShowChange& change);
   static std::vector<Edit> backups_of_file(const ShowChange& change, const Outputs& before, const Outputs& after);
 

@@ -8,7 +8,7 @@ namespace corvane::checker {
 using control::Verb;
 
 /// Returns the outputs that were set. A backup that does not fit all its routes does nothing.
-Spans TableModel::run_backup_edit(const Edit& edit, Outputs& outputs) {
+Spans TableModel::run_backup_edit(const Edit& edit, const Request* request, Outputs& outputs) {
   const bool means_all = edit.count == control::kAllOutputs.count;
   if (!means_all && edit.output + std::max<std::int64_t>(edit.count, 1) > std::ssize(outputs)) return {};
   const Span span = means_all         ? Span{0, std::ssize(outputs)}
@@ -35,7 +35,9 @@ Spans TableModel::run_backup_edit(const Edit& edit, Outputs& outputs) {
                                  : length(route) == width               ? output - route.lower()
                                                                         : had.channel;
     if (channel >= width || (means_all && firsts.size() > 1)) return {};
-    if (channel < edit.width) next[output].backup = {edit.stream, static_cast<std::int32_t>(channel - output)};
+    if (channel >= edit.width) continue;
+    next[output].backup = {edit.stream, static_cast<std::int32_t>(channel - output)};
+    next[output].backed_up_by = request;
   }
   outputs = std::move(next);
   return touched;

@@ -29,6 +29,16 @@ bool has_been_told_of_its_seat(const CheckContext& context, NodeId node, TrueTim
   });
 }
 
+/// When the box may have only a file whose voters are not the show's. It has no vote in the show's elections then.
+Spans with_other_voters(const CheckContext& context, NodeId node) {
+  if (!context.uninformed.contains(node)) return {};
+  Spans lives;
+  for (const Span life : context.history.node(node).lives) {
+    if (context.versions.boot_at(node, start_of(life)).kind == evidence::BootKind::other_voters) lives += life;
+  }
+  return lives & context.uninformed.at(node);
+}
+
 }  // namespace
 
 VoterSeats::VoterSeats(const CheckContext& context) : context_(context) {
@@ -47,6 +57,7 @@ VoterSeats::VoterSeats(const CheckContext& context) : context_(context) {
       seats_.push_back({.node = node});
     }
   }
+  for (Seat& seat : seats_) seat.with_other_voters = with_other_voters(context, seat.node);
 }
 
 std::vector<NodeId> VoterSeats::voters() const {
@@ -60,7 +71,10 @@ void VoterSeats::update(const Reach& reach, const std::vector<bool>& declared, T
   next_change_ = TrueTime::never();
   const auto review_at = [&](TrueTime at) { next_change_ = at > now ? std::min(next_change_, at) : next_change_; };
   for (const Request* apply : context_.requests.applies()) review_at(apply->accepted);
-  for (Seat& seat : seats_) follow_box(seat, now);
+  for (Seat& seat : seats_) {
+    follow_box(seat, now);
+    for (const Span span : seat.with_other_voters) review_at(end_of(span));
+  }
   for (Seat& seat : seats_) {
     if (seat.is_held) continue;
     for (const Request* apply : context_.requests.applies()) review_at(surely_applied(context_, *apply, seat.node));
@@ -118,6 +132,7 @@ const VoterSeats::Seat& VoterSeats::seat_of(NodeId voter) const {
 
 bool VoterSeats::casts_a_vote(NodeId voter) const {
   const Seat& seat = seat_of(voter);
+  if (contains(seat.with_other_voters, now_.ns)) return false;
   return seat.is_held || (seat.is_admitted && seat.can_take_since);
 }
 

@@ -43,6 +43,7 @@ class VoterSeats {
     bool is_held = true;        ///< by that box
     bool is_replaced = false;   ///< the latest apply gives the place to another box
     std::optional<TrueTime> can_take_since{};
+    Spans with_other_voters{};
   };
 
   const Seat& seat_of(NodeId voter) const;

@@ -20,6 +20,14 @@ Duration own_calendar_error(const show::Node& node, Random random) {
   return from_seconds(random.uniform(-1, 1) * (node.is_grandmaster() ? 0.005 : 2));
 }
 
+std::set<Uid> voters_of(const show::Show& file) {
+  std::set<Uid> voters;
+  for (const show::Node& node : file.nodes) {
+    if (node.votes()) voters.insert(node.uid);
+  }
+  return voters;
+}
+
 }  // namespace
 
 Conductor::Conductor(const show::Show& show, const show::Scenario& scenario, std::uint64_t seed, Plant& plant,
@@ -298,7 +306,9 @@ void Conductor::choose_file(NodeId node, const show::BootWith& boot, physics::Po
   power_up.file = boot.file.empty() ? inventory_.first_file_with(node, show_) : inventory_.find(boot.file).value();
   if (power_up.file == 0) return;
   const show::Show& file = inventory_.files[power_up.file].show;
-  const auto kind = file.uid == show_.uid ? evidence::BootKind::file : evidence::BootKind::other_show;
+  const auto kind = file.uid != show_.uid                                    ? evidence::BootKind::other_show
+                    : voters_of(file) != voters_of(inventory_.files[0].show) ? evidence::BootKind::other_voters
+                                                                             : evidence::BootKind::file;
   evidence_.write({now_, evidence::BootsWith{node, kind, show_records_.write(file, now_)}});
 }
 

@@ -155,7 +155,7 @@ constexpr auto words(Deed)               { return std::array{"patch", "save-live
                                                              "apply", "apply-removing", "withdraw", "keep", "reset"}; }
 constexpr auto words(control::TableCause){ return std::array{"loaded", "restored", "took", "took-show", "fired", "folded",
                                                              "other"}; }
-constexpr auto words(BootKind)           { return std::array{"file", "other-show", "spare"}; }
+constexpr auto words(BootKind)           { return std::array{"file", "other-show", "spare", "other-voters"}; }
 constexpr auto words(control::Verb)      { return std::array{"add", "remove", "swap", "delay", "backup",
                                                              "remove-backup", "revert"}; }
 constexpr auto words(control::Outcome)   { return std::array{"pending", "acknowledged", "unprotected", "superseded",

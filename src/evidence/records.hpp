@@ -542,9 +542,10 @@ struct Commanded {};
 // ---- Done by the conductor
 
 enum class BootKind : std::uint8_t {
-  file,        ///< another file of this show
-  other_show,  ///< a file of another show
-  spare,       ///< no file: it is a new box on the node's cables
+  file,          ///< another file of this show
+  other_show,    ///< a file of another show
+  spare,         ///< no file: it is a new box on the node's cables
+  other_voters,  ///< another file of this show, whose voters are not the first's
 };
 
 /// Comes before a power-up at which the node is not given the first show's file.

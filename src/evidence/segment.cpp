@@ -26,7 +26,7 @@ bool sync_to_disk(const std::filesystem::path& path) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentNode, name, role, uid, clock)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentStream, name, key, format)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SegmentHeader, show_name, show_uid, latency, stock_election, node, nodes, streams,
-                                   stream_names, boot_id, booted, booted_calendar, previous_end, carried)
+                                   stream_names, boot_id, booted, booted_calendar, lanes, previous_end, carried)
 
 namespace {
 
@@ -73,6 +73,7 @@ Result<SegmentHeader> load_segment_header(const std::filesystem::path& file) {
   try {
     nlohmann::json fields = nlohmann::json::parse(std::ifstream(file));
     fields.emplace("stream_names", nlohmann::json::array());
+    fields.emplace("lanes", SegmentHeader{}.lanes);
     const auto header = fields.get<SegmentHeader>();
     const auto is_sound = [](const SegmentStream& it) {
       return control::makes_sense(media::Stream{.format = it.format});

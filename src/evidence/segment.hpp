@@ -44,6 +44,7 @@ struct SegmentHeader {
   std::uint64_t boot_id = 0;  ///< new each time that the node starts
   TrueTime booted;
   ShowTime booted_calendar;  ///< the machine's time of day then
+  std::uint32_t lanes = 2;   ///< that carry its media. A header of 0.2.0 does not say
 
   TrueTime previous_end;      ///< when the segment before this one ended. Zero in the first since the node started
   std::uint32_t carried = 0;  ///< so many records at the start repeat what was in force at that time

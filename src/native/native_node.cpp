@@ -94,9 +94,11 @@ Result<> run_as(const assembly::Boot& boot, OwnShow own, const Options& options,
   const Result<std::unique_ptr<Reference>> named = open_reference(options);
   if (!named) return tl::unexpected(named.error());
   Reference* reference = *named || !options.probe ? named->get() : options.probe->reference();
-  Result<Sinks> sinks = open_sinks(numbered, segment_header(own, numbered), options);
+  evidence::SegmentHeader header = segment_header(own, numbered);
+  const std::size_t lanes = header.lanes = static_cast<std::uint32_t>(lanes_of(show, node, **network, options));
+  Result<Sinks> sinks = open_sinks(numbered, std::move(header), options);
   if (!sinks) return tl::unexpected(sinks.error());
-  NodeLog log(show, node, 1 + lanes_of(show, node, **network, options), std::move(*sinks));
+  NodeLog log(show, node, 1 + lanes, std::move(*sinks));
   NodeRuntime runtime(boot, {options, loaded, show.nodes[node], known.get(), **network, log, services->get(),
                              sound_card->get(), reference});
   if (options.release_file) options.release_file();

@@ -85,3 +85,20 @@ def test_an_apply_that_left_an_unseen_delay_does_not_succeed_because_the_source_
     assert answer[4] == "superseded"
     answer[4] = "acknowledged"
     assert "output 1 still had an earlier route or delay" in forged.check().stdout
+
+
+def test_an_apply_that_left_an_unseen_backup_does_not_succeed_because_its_first_source_was_patched_again(tmp_path):
+    later = SHOW.replace('"mix", to = "amp"', '"vocal", to = "wedge"')
+    events = ['{ at = "3s", do = "add-route", node = "amp", stream = "mix", output = 1 }',
+              '{ at = "4s", do = "backup-route", node = "amp", stream = "vocal", output = 1 }',
+              '{ at = "5s", for = "0.1s", do = "power-off", node = "control", disk = "empty" }',
+              '{ at = "5s", for = "5s", do = "power-off", node = "amp" }',
+              '{ at = "7s", for = "11s", do = "power-off", node = "wedge" }',
+              '{ at = "8s", do = "apply-show", file = "later.toml", remove_routes = true, switched_off = true }',
+              '{ at = "14s", do = "swap-route", node = "amp", stream = "mix", output = 1 }',
+              '{ at = "15s", for = "0.1s", do = "power-off", node = "control" }']
+    forged = Forgery(night(tmp_path, later, ", ".join(events), 24), tmp_path)
+    answer = forged.find("control", "reply", 18)[-1]
+    assert answer[4] == "superseded"
+    answer[4] = "acknowledged"
+    assert "output 1 still had an earlier route" in forged.check().stdout

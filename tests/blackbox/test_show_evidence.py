@@ -8,6 +8,7 @@ import pytest
 from namespaces import open_hall
 from pace import at_paces, open_pace
 from product import BAD_NIGHT, CLUB, CORVANE, Run, corvane, rehearse
+from test_check_requests import SHOW as SMALL
 from venue import ROLES, SHOW, Venue
 
 NEVER_HELD = ("play", "time", "align", "election", "status", "rejoin", "ack")
@@ -416,3 +417,20 @@ def test_what_was_muted_after_its_hand_over_is_a_true_gap_but_only_if_the_output
     file = folder / "tower" / "00000001.txt.gz"
     write_records(file, [each for each in read_records(file) if each[1] != "muted"])
     assert "played, and a gap was reported" in check(folder).stdout
+
+
+@pytest.mark.parametrize("lanes, before_end_ms, has_format, is_caught",
+                         [(2, 100, True, False), (1, 100, True, True), (2, 300, True, True), (2, 100, False, False), (2, 300, False, True)])
+def test_a_hole_in_a_killed_senders_last_packets_is_excused_only_as_its_other_lanes(tmp_path, lanes, before_end_ms, has_format, is_caught):
+    rehearsal = rehearse(tmp_path, SMALL, 'duration = "8s"\nevent = [{ at = "5s", do = "power-off", node = "desk" }]', "--sim")
+    folder = as_on_a_real_show(rehearsal.out, tmp_path / "show")
+    file, header_file = folder / "desk" / f"{1:08}.txt.gz", folder / "desk" / f"{1:08}.segment.json"
+    header = json.loads(header_file.read_text())
+    header_file.write_text(json.dumps(header | {"lanes": lanes} | ({} if has_format else {"streams": []})))
+    records = read_records(file)
+    last = [each for each in records if each[1:3] == ["captured", 0]][-1]
+    last[4] -= before_end_ms + 1
+    assert last[4] > 0
+    records.insert(records.index(last) + 1, [*last[:3], last[3] + last[4] + 1, before_end_ms])
+    write_records(file, records)
+    assert ("the sender never sent them" in check(folder).stdout) == is_caught

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <cmath>
+
 #include "checker/words.hpp"
 #include "control/validate.hpp"
 #include "evidence/clock_number.hpp"
@@ -25,7 +27,6 @@ constexpr Duration kSwitchTakes = 2s;
 
 /// Where evidence breaks off, one lane's last packets may be in it, and the other's earlier ones not yet.
 constexpr Duration kLanesHold = 200ms;
-constexpr media::Format kDensestAudio = media::AudioFormat{1, 6};
 
 /// Packets are not counted beyond this, so that their times fit in 64 bits.
 constexpr media::SampleTime kLastStamp = media::sample_at(ShowTime{} + 24h * 365 * 97);
@@ -70,7 +71,8 @@ void StretchReader::end_stretch() {
   for (const auto& [stream, packets] : captured_) {
     account_.captured[stream] += packets;
     const Span all = hull(packets);
-    account_.sending[stream] += all & Span{-kForever, all.upper() - (ended_ ? 0 : held_by_lanes_[stream])};
+    const bool is_whole = ended_ || header_.lanes < 2;
+    account_.sending[stream] += all & Span{-kForever, all.upper() - (is_whole ? 0 : held_by_lanes_[stream])};
   }
   routes_.clear();
   samples_.clear();
@@ -227,9 +229,12 @@ RouteAccount* StretchReader::route_of(media::OutputId output, StreamId stream) {
 void StretchReader::take(const evidence::Captured& captured) {
   if (captured.packets == 0 || captured.first < 0 || captured.first >= kForever) return;
   captured_[key_of(captured.stream)] += Span{captured.first, captured.first + captured.packets};
+  // Packets are numbered from the start of show time, so the number of a recent one gives their rate.
+  const double packets_a_second = static_cast<double>(captured.first) / std::max(seconds(now() - TrueTime{}), 1.0);
   const auto format = formats_.find(captured.stream);
-  const media::Cadence cadence(format != formats_.end() ? format->second : kDensestAudio);
-  held_by_lanes_[key_of(captured.stream)] = cadence.first_from({media::samples_in(kLanesHold)});
+  held_by_lanes_[key_of(captured.stream)] =
+      format != formats_.end() ? media::Cadence(format->second).first_from({media::samples_in(kLanesHold)})
+                               : std::llround(packets_a_second * seconds(kLanesHold));
 }
 
 void StretchReader::take(const evidence::RouteStarted& route) {
