@@ -45,16 +45,17 @@ void Collector::NodeFile::write(const evidence::Record& record) {
   const evidence::Record dated{latest, record.fact};
   collector.board_.note(node, dated);
   if (collector.recorder_) collector.recorder_->node(node).write(dated);
+  if (std::holds_alternative<evidence::Boot>(record.fact)) arrivals.repeat(record.at, *this);
 }
 
 void Collector::collect_from_switches() {
   plant_.relay();
   for (NodeId node = 0; node < files_.size(); ++node) {
     if (!is_switch(node)) continue;
-    plant_.channel(node).host_harms().read([this](Bytes message) {
-      const auto harm = rig::take_value<HostHarm>(message);
-      const std::scoped_lock lock(files_[harm.node].mutex);
-      files_[harm.node].harms.push_back(harm.harmed);
+    plant_.channel(node).host_records().read([this](Bytes message) {
+      const auto record = rig::take_value<HostRecord>(message);
+      const std::scoped_lock lock(files_[record.node].mutex);
+      files_[record.node].reported.push_back(record);
     });
     plant_.channel(node).taps().read([&](Bytes message) {
       const auto tapped = rig::take_value<TappedFrame>(message);
@@ -78,12 +79,16 @@ void Collector::collect(NodeFile& file, bool is_last) {
     channel.names().read([this](Bytes message) { board_.note(rig::unpack_stream_names(message)); });
 
   std::unique_lock lock(file.mutex);
-  const std::vector<evidence::Harmed> harms = std::exchange(file.harms, {});
+  const std::vector<HostRecord> reported = std::exchange(file.reported, {});
   lock.unlock();
   // A harm is placed by its packet's timestamp. A host's is dated as its last record, since its next may be earlier.
   // A bridge writes no records of its own.
   const TrueTime at = is_switch(file.node) ? native::machine_now() : plant_.clock().to_machine(file.latest);
-  for (const evidence::Harmed& harmed : harms) file.write({at, harmed});
+  for (const HostRecord& each : reported) {
+    if (const auto* harmed = std::get_if<evidence::Harmed>(&each.fact)) file.write({at, *harmed});
+    if (const auto* flow = std::get_if<evidence::Arriving>(&each.fact)) file.arrivals.add(each.at, *flow);
+  }
+  file.arrivals.release(at, file);
 }
 
 std::vector<std::string> Collector::finish() {
@@ -102,7 +107,7 @@ std::vector<std::string> Collector::finish() {
     };
     for (std::size_t thread = 0; thread < native::kMostThreads; ++thread)
       note(channel.evidence(thread).lost(), "records");
-    note(channel.host_harms().lost(), "records");
+    note(channel.host_records().lost(), "records");
     note(channel.taps().lost(), "frames of --pcap");
   }
   return losses;

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <thread>
 
+#include "installed/arrival_log.hpp"
 #include "installed/native_plant.hpp"
 #include "rig/latest_status.hpp"
 #include "worlds/recorder.hpp"
@@ -29,7 +30,8 @@ class Collector {
     TrueTime latest;
     evidence::RecordMerger threads{native::kMostThreads};
     std::mutex mutex;
-    std::vector<evidence::Harmed> harms;  ///< that switches have reported. Guarded by the mutex
+    std::vector<HostRecord> reported;  ///< by switches. Guarded by the mutex
+    ArrivalLog arrivals;
   };
 
   void collect_from_switches();

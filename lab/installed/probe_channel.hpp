@@ -35,10 +35,12 @@ struct NodeOrder {
   physics::Order order;
 };
 
-/// What a switch has done to a frame on its way up from the host `node`. The port is the host's.
-struct HostHarm {
+/// What a switch has done to a frame on its way up from the host `node`, or has sent down to it. The port is the
+/// host's.
+struct HostRecord {
   NodeId node = 0;
-  evidence::Harmed harmed;
+  std::variant<evidence::Harmed, evidence::Arriving> fact;
+  TrueTime at{};  ///< of an arrival
 };
 
 /// Comes before the bytes of a frame that crossed the link of a switch's `port`, either way.
@@ -145,8 +147,8 @@ class ProbeChannel {
     }
   }
 
-  /// From a switch. Each message is a HostHarm.
-  rig::Ring host_harms() const { return long_ring(native::kMostThreads); }
+  /// From a switch. Each message is a HostRecord.
+  rig::Ring host_records() const { return long_ring(native::kMostThreads); }
 
   /// From a switch. Each message is a TappedFrame and the frame.
   rig::Ring taps() const { return long_ring(native::kMostThreads + 1); }

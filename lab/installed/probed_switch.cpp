@@ -4,6 +4,8 @@
 
 #include <map>
 
+#include "installed/arrival_log.hpp"
+#include "installed/core_plan.hpp"
 #include "os/build_name.hpp"
 #include "physics/chassis.hpp"
 #include "physics/draws.hpp"
@@ -44,6 +46,9 @@ struct Context {
   const show::Link& link_at(PortId port) const { return run.hardware.links[link_id(port)]; }
   LinkId link_id(PortId port) const { return run.hardware.nodes[channel.header().node].ports[port]; }
   bool is_tapped(PortId port) const { return std::ranges::count(run.pcap, link_id(port)) > 0; }
+
+  /// A look at every frame would cost the switches of a big plant the time that its rehearsal is there to measure.
+  bool witnesses_arrivals() const { return run.hardware.nodes.size() <= kFewNodes; }
 };
 
 /// The world as a cable or a chassis sees it, but for where their frames go.
@@ -67,7 +72,8 @@ class SwitchSurroundings : public physics::Surroundings {
   rig::Ring taps_;
 };
 
-/// The half of a host's cable that leads up to the switch. Its faults and its records are the host's.
+/// The half of a host's cable that leads up to the switch, and the witness of what goes down the other half. Its faults
+/// and its records are the host's.
 class HostCable final : SwitchSurroundings, evidence::Sink {
  public:
   HostCable(const Context& context, PortId port, fabric::Inbox& inbox)
@@ -75,12 +81,26 @@ class HostCable final : SwitchSurroundings, evidence::Sink {
         host_(context.link_at(port).lower),
         port_(port),
         inbox_(inbox),
-        harms_(context.channel.host_harms()),
+        records_(context.channel.host_records()),
         witness_(*this, {}),
         backplane_{context.run.hardware,       context.sources,     *this, witness_,
                    context.enclosure.frames(), physics::Stamps::phy},
         cable_(backplane_, host_, context.is_tapped(port)) {
     cable_.lead_to(inbox);
+    if (context.run.hardware.nodes[host_.node].role != show::Role::device || !context.witnesses_arrivals()) return;
+    arrivals_.emplace(backplane_);
+    write({native::machine_now(), evidence::Arriving{host_.port, ArrivalLog::kEveryStream}});
+  }
+
+  void note_sent_down(std::span<const ports::TimedFrame> frames, TrueTime now) {
+    if (!arrivals_) return;
+    witness_.move_to(now);
+    for (const ports::TimedFrame& each : frames) arrivals_->note(host_.port, each.bytes);
+  }
+
+  void note_silences(TrueTime now) {
+    witness_.move_to(now);
+    if (arrivals_) arrivals_->sweep();
   }
 
   NodeId host() const { return host_.node; }
@@ -92,16 +112,19 @@ class HostCable final : SwitchSurroundings, evidence::Sink {
   }
   void tap(PortId /*port*/, TrueTime arrives, Bytes frame) override { tap_at(port_, arrives, frame); }
   void write(const evidence::Record& record) override {
-    harms_.write(rig::bytes_of(HostHarm{host_.node, std::get<evidence::Harmed>(record.fact)}));
+    const auto* flow = std::get_if<evidence::Arriving>(&record.fact);
+    records_.write(rig::bytes_of(flow != nullptr ? HostRecord{host_.node, *flow, record.at}
+                                                 : HostRecord{host_.node, std::get<evidence::Harmed>(record.fact)}));
   }
 
   show::LinkEnd host_;
   PortId port_;
   fabric::Inbox& inbox_;
-  rig::Ring harms_;
+  rig::Ring records_;
   recording::Witness witness_;
   physics::Backplane backplane_;
   physics::Cable cable_;
+  std::optional<physics::Arrivals> arrivals_;
 };
 
 physics::ChassisSpec spec_for(const Context& context) {
@@ -135,7 +158,7 @@ class ModelledHardware final : public switching::Hardware, SwitchSurroundings, e
 
   void begin_turn(TrueTime now) override {
     chassis_.move_to(now);
-    if (now >= count_due_) count_frames_that_went_round();
+    if (now >= count_due_) take_stock();
     orders_.read([this](Bytes message) { obey(rig::take_value<NodeOrder>(message)); });
   }
 
@@ -145,7 +168,9 @@ class ModelledHardware final : public switching::Hardware, SwitchSurroundings, e
     if (from.first == 0) context_.heartbeat.beat();
   }
   void note_reading() override { context_.heartbeat.beat(); }
-  void note_streams_sent(std::span<const ports::TimedFrame> frames) override {
+  void note_streams_sent(PortId port, std::span<const ports::TimedFrame> frames) override {
+    if (context_.witnesses_arrivals() && host_cables_.contains(port))
+      host_cables_.at(port).note_sent_down(frames, chassis_.now());
     for (; next_timed_ < frames.size(); next_timed_ += kFramesForEachTimed) {
       const TrueTime now = native::machine_now();
       context_.heartbeat.beat(now);
@@ -157,11 +182,12 @@ class ModelledHardware final : public switching::Hardware, SwitchSurroundings, e
   TrueTime next_run() const override { return std::min(chassis_.next_run(), chassis_.now() + kOrdersInterval); }
   void finish(TrueTime now) override {
     chassis_.settle(now);
-    count_frames_that_went_round();
+    take_stock();
   }
 
  private:
-  void count_frames_that_went_round() {
+  void take_stock() {
+    for (auto& [port, each] : host_cables_) each.note_silences(chassis_.now());
     std::uint64_t frames = 0;
     for (PortId port = 0; port < ports().count(); ++port) frames += ports().went_round(port);
     context_.channel.header().went_round += frames - std::exchange(went_round_, frames);

@@ -1,24 +1,11 @@
 #include "installed/switched_plant.hpp"
 
-#include <unistd.h>
-
 #include "installed/switch_groups.hpp"
 
 namespace corvane::installed {
-namespace {
-
-/// The path of a socket must be short, which the run's own folder may not be. In memory, no switch waits for the disk.
-std::filesystem::path folder_for_sockets() {
-  return access("/dev/shm", W_OK) == 0 ? "/dev/shm" : std::filesystem::temp_directory_path();
-}
-
-}  // namespace
 
 SwitchedPlant::SwitchedPlant(const Parts& parts, std::vector<SwitchGroup> groups)
-    : NativePlant(parts, true),
-      groups_(std::move(groups)),
-      sockets_(folder_for_sockets()),
-      link_faults_(parts.show.nodes.size()) {
+    : NativePlant(parts, true), groups_(std::move(groups)), link_faults_(parts.show.nodes.size()) {
   for (std::size_t group = 0; group < groups_.size(); ++group) {
     for (const NodeId node : groups_[group]) group_of_[node] = group;
   }

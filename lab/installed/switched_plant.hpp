@@ -4,7 +4,7 @@
 #include <map>
 
 #include "installed/native_plant.hpp"
-#include "worlds/scratch.hpp"
+#include "installed/socket_folder.hpp"
 
 namespace corvane::installed {
 
@@ -30,7 +30,7 @@ class SwitchedPlant final : public NativePlant {
 
   std::vector<SwitchGroup> groups_;
   std::map<NodeId, std::size_t> group_of_;
-  evidence::Scratch sockets_;
+  SocketFolder sockets_;
 
   /// By host. A switch that restarts must be told of them again.
   std::vector<std::vector<physics::BeginLinkFault>> link_faults_;

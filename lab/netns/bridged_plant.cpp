@@ -119,7 +119,9 @@ show::LinkEnd BridgedPlant::switch_end(show::LinkEnd port) const {
 void BridgedPlant::relay() {
   for (const auto& [node, record] : faults_.take_harms()) {
     const auto& harmed = std::get<evidence::Harmed>(record.fact);
-    channel(switch_end({node, harmed.port}).node).host_harms().write(rig::bytes_of(installed::HostHarm{node, harmed}));
+    channel(switch_end({node, harmed.port}).node)
+        .host_records()
+        .write(rig::bytes_of(installed::HostRecord{node, harmed}));
   }
   if (!tap_) return;
   tap_->read(SIZE_MAX, [this](const FrameSocket::Arrival& tapped) {

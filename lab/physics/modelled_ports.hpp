@@ -22,7 +22,7 @@ class ModelledPorts final : public recording::DiscardCounter, private fabric::St
   fabric::PortBank& bank() { return bank_; }
   const fabric::PortBank& bank() const { return bank_; }
 
-  /// It allocates, so it is not for the wall clock.
+  /// It allocates, so it is not for a device on the wall clock.
   void witness_arrivals() { arrivals_.emplace(backplane_); }
 
   void begin_fault(const BeginLinkFault& order, Random random);

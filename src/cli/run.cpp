@@ -90,9 +90,23 @@ const std::vector<Command> kCommands = {
     {"wall", "Run one wall socket of a rig", nullptr},
 };
 
+/// std::thread throws when the machine has no thread to give, and its own words do not say so.
+void explain_a_refused_thread() {
+  try {
+    if (const std::exception_ptr thrown = std::current_exception()) std::rethrow_exception(thrown);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::resource_unavailable_try_again) return;
+    std::fputs("corvane: cannot start a thread: raise the limit on tasks (`ulimit -u`, TasksMax), or free memory\n",
+               stderr);
+  } catch (...) {
+    return;
+  }
+}
+
 /// fmt::print throws when its write fails. The stack is not unwound, since a plant's threads may be running.
 void exit_plainly_if_output_fails() {
   static const std::terminate_handler usual = std::set_terminate([] {
+    explain_a_refused_thread();
     if (std::ferror(stdout) == 0) usual();
     print_log("corvane: cannot write to standard output\n");
     flush_log();

@@ -58,7 +58,7 @@ class Hardware {
   virtual void note_reading() {}
 
   /// The frames have just been given to a port that leaves the process.
-  virtual void note_streams_sent(std::span<const ports::TimedFrame> /*frames*/) {}
+  virtual void note_streams_sent(PortId /*port*/, std::span<const ports::TimedFrame> /*frames*/) {}
 
   /// After the last turn.
   virtual void finish(TrueTime /*now*/) {}

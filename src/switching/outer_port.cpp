@@ -122,7 +122,7 @@ void OuterPort::hand_over(TrueTime now, Hardware& hardware) {
     }
     if (count > 0) {
       port_.send_streams(std::span(batch).first(count));
-      hardware.note_streams_sent(std::span(batch).first(count));
+      hardware.note_streams_sent(id_, std::span(batch).first(count));
     } else {
       port_.send(first.frame.outline(), first.first_bit, first.tag);
     }

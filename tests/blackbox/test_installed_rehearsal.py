@@ -3,7 +3,6 @@
 import collections
 import json
 import os
-import shutil
 import signal
 import subprocess
 import sys
@@ -12,14 +11,13 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from forgery import SECOND
+from forgery import SECOND, Forgery
 from live import PATIENCE_S, process_state, running
 from pace import CONTENT, at_real_limits, open_pace, paces
-from product import BAD_NIGHT, CLUB, PLANT_PROMISES, as_file, corvane, key_file, rehearse
+from product import BAD_NIGHT, CLUB, CORVANE, PLANT_PROMISES, as_file, corvane, key_file, rehearse
 from show_edits import write_edit
 from test_listen import RIFF, Speaker, read_wav
 from test_pcap import tshark
-from test_successor_clients import is_open, should
 
 SHOW = f"""
 latency = "100ms"
@@ -179,6 +177,19 @@ def test_the_lock_of_a_frozen_device_lapses_in_its_records(tmp_path):
     assert max(later - earlier for earlier, later in zip(read_at, read_at[1:])) < 0.51
 
 
+def test_an_acknowledgement_is_held_to_what_the_switches_sent_down_each_leg(tmp_path):
+    night = """duration = "9s"
+    event = [{ at = "3s", for = "10ms", do = "power-off", node = "array" }, { at = "3s", for = "0.5s", do = "power-off", node = "stage-blue" },
+             { at = "6s", do = "add-route", node = "wedge", stream = "vocal" }, { at = "6s", do = "add-route", node = "array", stream = "main" }]"""
+    run = on_the_fake_clock(tmp_path, SHOW, night)
+    run.assert_holds("ack")
+    for legs in [0], [1], [0, 1]:
+        forged = Forgery(run, tmp_path / str(legs))
+        forged.remove("wedge", [each for each in forged.find("wedge", "arriving") if each[2] in legs])
+        forged.add("wedge", 5 * SECOND, "arriving", 0, 0, 1, 0)
+        assert "vocal had not come in on both networks" in forged.check().stdout
+
+
 def test_an_applied_file_keeps_the_latency_of_the_rehearsal(tmp_path):
     show = SHOW.replace('latency = "100ms"', 'name = "gig"\nlatency = "4ms"\nrehearsal_latency = "100ms"')
     as_file(show.replace('to = "array"', 'to = ["array", "wedge"]'), tmp_path / "edited.toml")
@@ -223,7 +234,6 @@ def test_under_up_any_switch_can_be_killed_and_the_sound_goes_on(tmp_path):
         assert plant.interrupt()[0] == 0
 
 
-@is_open
 def test_a_killed_launcher_leaves_no_folder_of_sockets(tmp_path):
     with installed_plant("up", as_file(SHOW, tmp_path / "show.toml")) as plant:
         processes = plant.processes()
@@ -231,9 +241,14 @@ def test_a_killed_launcher_leaves_no_folder_of_sockets(tmp_path):
         [folder] = [Path(word.removeprefix("--sockets=")) for word in words if word.startswith("--sockets=")]
         assert folder.is_dir()
     CONTENT.wait_for(lambda: not any(map(process_state, processes)), PATIENCE_S)
-    is_left = folder.exists()
-    shutil.rmtree(folder, ignore_errors=True)
-    should(not is_left, folder)
+    CONTENT.wait_for(lambda: not folder.exists(), PATIENCE_S)
+
+
+def test_a_machine_that_refuses_a_thread_is_named_as_the_cause(tmp_path):
+    no_room_for_a_stack = "prlimit", f"--stack={8 << 30}", f"--as={4 << 30}", "--core=0"
+    command = CORVANE, "rehearse", as_file(SHOW, tmp_path / "show.toml"), as_file('duration = "1s"', tmp_path / "night.toml"), "--installed"
+    done = subprocess.run([*no_room_for_a_stack, *command, "--out", tmp_path / "out"], capture_output=True, text=True)
+    assert done.returncode != 0 and "cannot start a thread" in done.stderr, done.stderr
 
 
 def test_a_route_outlives_the_plant_on_kept_disks_with_the_keys_that_were_made_for_them(tmp_path):
@@ -312,10 +327,11 @@ def test_a_profile_names_the_thread_that_was_late(tmp_path):
 
 
 def test_a_switch_that_falls_still_is_moved_to_the_spare_core_and_then_home(tmp_path):
+    if len(os.sched_getaffinity(0)) < 8 or subprocess.run(["chrt", "--fifo", "20", "true"]).returncode != 0:
+        pytest.skip("cores are divided only where there are 8, and real-time priority")
     with running("up", as_file(SHOW, tmp_path / "show.toml"), under=WITH_DEFAULTS, rig=("--installed", "--latency-ms", "40")) as plant:
         wait_until_it_plays(plant, "array")
-        if len(os.sched_getaffinity(0)) < 8 or os.sched_getscheduler(plant.node("core-red")["process"]) == os.SCHED_OTHER:
-            pytest.skip("cores are divided only where there are 8, and real-time priority")
+        assert os.sched_getscheduler(plant.node("core-red")["process"]) != os.SCHED_OTHER
         process, spare = plant.node("core-red")["process"], os.sched_getaffinity(plant.launcher.pid)
 
         def is_moved_in_a_stall():
