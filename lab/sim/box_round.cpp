@@ -28,6 +28,12 @@ std::vector<std::string> AdviceToFollow::in_next_round(std::vector<std::string> 
   return replies;
 }
 
+bool lacks_the_spares_votes(const control::ControllerApi& leader) {
+  return !leader.strangers().empty() && std::ranges::any_of(leader.devices(), [](const control::ListedDevice& it) {
+    return it.health && it.health->clock.reason == timing::Reason::no_majority;
+  });
+}
+
 BoxRound check_boxes(const control::ControllerApi& leader, const std::vector<std::string>& replies,
                      const VirtualPlant& plant, const show::Show& hardware, const show::Inventory& inventory,
                      Duration time_left) {
@@ -59,8 +65,8 @@ BoxRound check_boxes(const control::ControllerApi& leader, const std::vector<std
     if (node.removed || !cables) continue;
     const std::string box = plant.box_on(*cables);
     if (box.empty()) round.missing.push_back(*cables);
-    if (!is_advised("`corvane box replace NODE SPARE`") || std::ranges::count(free, box, &control::Stranger::name) == 0)
-      continue;
+    const bool is_needed = is_advised("`corvane box replace NODE SPARE`") || (replies.empty() && node.votes());
+    if (!is_needed || std::ranges::count(free, box, &control::Stranger::name) == 0) continue;
     node.box = box;
     replaces = true;
   }

@@ -1,5 +1,5 @@
-// What a crew does because a request still waits. It looks only at the boxes that the controller cannot reach, which
-// the alarms tell it to check, and gives only the commands that a reply advises.
+// What a crew does because a request still waits, or spares have no vote. It looks only at the boxes that the
+// controller cannot reach, which the alarms tell it to check, and gives only the commands that a reply advises.
 #pragma once
 
 #include <vector>
@@ -28,6 +28,9 @@ class AdviceToFollow {
   int rounds_ = 0;
   std::vector<std::string> of_third_round_;
 };
+
+/// Whether a device says that too few voters can be heard, while some box has no place.
+bool lacks_the_spares_votes(const control::ControllerApi& leader);
 
 /// `replies` are the latest to the requests that wait.
 BoxRound check_boxes(const control::ControllerApi& leader, const std::vector<std::string>& replies,

@@ -23,12 +23,14 @@ FeedSender::FeedSender(const show::Show& show, NodeId socket, const platform::Pl
     : clock_(platform.clock), ports_(ports), dscp_(show.marks().audio) {
   Random random(platform.entropy);
   for (const show::Stream& stream : show.streams) {
-    if (physics::socket_of_feed(show, stream) != socket) continue;
+    const std::optional<NodeId> its_socket = physics::socket_of_feed(show, stream);
+    if (!its_socket) continue;
     const media::FeedSource source = stream.feed->source();
     if (std::ranges::count(feeds_, source, &Feed::source) > 0) continue;
     feeds_.push_back({source, std::get<media::AudioFormat>(source.stream.format).samples_per_packet,
                       media::kSampleRate * (1 + random.uniform(-50e-6, 50e-6)),
-                      static_cast<std::uint32_t>(random.next()), static_cast<std::uint32_t>(random.next())});
+                      static_cast<std::uint32_t>(random.next()), static_cast<std::uint32_t>(random.next()),
+                      *its_socket != socket});
   }
 }
 
@@ -58,10 +60,13 @@ void FeedSender::send(const Feed& feed) {
       wire::kRtpHeaderSize + static_cast<std::size_t>(feed.samples_per_packet) * feed.source.channels() * sample_bytes);
   const wire::RtpHeader header{false, stream.dialect->payload_type, static_cast<std::uint16_t>(feed.next),
                                static_cast<std::uint32_t>(feed.first_timestamp + first), feed.ssrc};
-  physics::render_tones(first, feed.source.channels(), sample_bytes, wire::write_rtp(header, packet));
+  const MutableBytes payload = wire::write_rtp(header, packet);
+  physics::render_tones(first, feed.source.channels(), sample_bytes, payload);
+  if (feed.is_a_stranger) std::ranges::reverse(payload);
   for (const Leg leg : kLegs) {
     const media::Flow& flow = stream.flows[leg];
-    const wire::Ipv4 own = flow.source == wire::Ipv4{} ? guests_address(leg) : flow.source;
+    wire::Ipv4 own = flow.source == wire::Ipv4{} ? guests_address(leg) : flow.source;
+    if (feed.is_a_stranger) own.bits = guests_address(leg).bits - 1;
     const bool is_reachable = flow.group.address.is_multicast() || flow.group.address.bits >> 16 == own.bits >> 16;
     if (!flow.exists() || !is_reachable) continue;
     wire::FrameBuffer frame;

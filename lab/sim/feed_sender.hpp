@@ -26,7 +26,8 @@ class FeedSender final : public platform::Node {
     double samples_per_second = 0;
     std::uint32_t ssrc = 0;
     std::uint32_t first_timestamp = 0;
-    std::int64_t next = 0;  ///< packet
+    bool is_a_stranger = false;  ///< the feed is another socket's, and this one sends noise to its addresses
+    std::int64_t next = 0;       ///< packet
   };
 
   LocalTime time_of_next(const Feed& feed) const;

@@ -51,7 +51,7 @@ TrueTime play(const show::Show& show, const physics::Sources& sources, const sho
   sim::AdviceToFollow advice;
   std::vector<std::string> replies;
   const auto check_boxes = [&](const control::ControllerApi& desk) {
-    if (desk.ticket() == 0 || replies.empty()) return;
+    if (desk.ticket() == 0 || (replies.empty() && !sim::lacks_the_spares_votes(desk))) return;
     sim::BoxRound found = sim::check_boxes(desk, replies, plant, show, scenario.inventory,
                                            scenario.duration - (plant.now() - TrueTime{}));
     intercom.hurry();

@@ -227,7 +227,8 @@ void VirtualPlant::power_on(NodeId node, const physics::PowerUp& power_up) {
   if (show_.nodes[node].role == show::Role::device) chassis.witness_arrivals();
   control::ControllerApi* desk = nullptr;
   const auto comes_in_here = [&](const show::Stream& stream) { return physics::socket_of_feed(show_, stream) == node; };
-  if (std::ranges::any_of(show_.streams, comes_in_here)) {
+  if (std::ranges::any_of(show_.streams, comes_in_here) ||
+      (options_.has_second_sender && show_.nodes[node].role == show::Role::wall_socket)) {
     chassis.seat(std::make_unique<FeedSender>(show_, node, chassis.platform(), chassis.ports()));
     return plug_in(slot);
   }

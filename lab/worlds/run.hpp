@@ -51,6 +51,9 @@ struct RunOptions {
   /// Until then, some of that crew's mutes come while the controller is at long work. It needs `threads` to be 1.
   Duration mutes_ahead_until{};
 
+  /// In the sim, every wall socket but the first sends another sound to the feeds' addresses, from one of its own.
+  bool has_second_sender = false;
+
   /// In the sim: at these times, if any request still waits, the crew compares the boxes with the show. See BoxRound.
   std::vector<Duration> box_rounds{};
 

@@ -58,6 +58,20 @@ def test_nor_does_one_whose_crew_labels_backs_up_and_restores(first, seeds):
     assert_all_hold(first, seeds, "--restores", voters=())
 
 
+@pytest.mark.parametrize("options", ["--wide", "--many-scenes", "--wavs --edits", "--card-inputs --edits", "--feeds --second-sender"])
+def test_nor_does_one_with_other_settings(options):
+    assert_all_hold(1, 3, *options.split(), voters=())
+
+
+@pytest.mark.parametrize("seed, options", [
+    pytest.param(877_000_043, "--harsh --voters", id="voters with only a file of other voters"),
+    pytest.param(320_000_447, "--harsh --edits --keys --armed", id="voters replaced by spares that no apply names"),
+    pytest.param(7_730_026, "--mixed", id="a lower gain, a new source and a higher gain in one turn"),
+])
+def test_a_right_night_is_no_false_alarm(seed, options):
+    assert_all_hold(seed, 1, *options.split(), voters=())
+
+
 def test_a_mixed_night_is_the_one_that_its_seed_has_with_the_options_that_it_drew(tmp_path):
     def night(*options):
         subprocess.run([SWARM, "--replay=550000083", f"--out={tmp_path}", *options], capture_output=True)

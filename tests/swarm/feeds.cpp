@@ -17,6 +17,13 @@ std::string sdp(Dice& dice) {
   return head + "a=group:DUP red blue\n" + section(1, "red") + section(2, "blue");
 }
 
+/// With two senders and neither named, the feed would rightly be silent, or be bound to whichever came first.
+std::string naming_of_sender(const std::string& sdp) {
+  if (sdp.find("source-filter") != std::string::npos) return "";
+  const bool has_blue = sdp.find("mid:blue") != std::string::npos;
+  return std::string("red_sender = '10.1.255.254'\n") + (has_blue ? "blue_sender = '10.2.255.254'\n" : "");
+}
+
 std::string fault(Duration longest, Dice& dice) {
   const auto end = dice.one_of<std::string>({"truck", "truck", "converter"});
   const std::string cables = fmt::format("link = '{}.{}'\ntraffic = 'audio'\n", end,
@@ -37,13 +44,15 @@ std::string fault(Duration longest, Dice& dice) {
 
 }  // namespace
 
-std::string more_to_take_in(Dice dice) {
+std::string more_to_take_in(Dice dice, bool has_second_sender) {
+  const std::string feed = sdp(dice);
   return fmt::format(
       "\n[[wall]]\nname = 'truck'\nred = 'red-1'\nblue = 'blue-1'\nrefuse_clock = true\n"
       "\n[[device]]\nname = 'converter'\nkind = 'console'\noutputs = 4\nred = 'red-1'\nblue = 'blue-1'\n"
-      "\n[[stream]]\nname = 'truck-mix'\nfrom = 'converter'\nsdp = '''\n{}'''\n"
-      "\n[[route]]\nstream = 'truck-mix'\nto = 'amp-{{1..2}}'\noutput = 2\nchannels = 1\n",
-      sdp(dice));
+      "\n[[stream]]\nname = 'truck-mix'\nfrom = 'converter'\nsdp = '''\n{}'''\n{}"
+      "\n[[route]]\nstream = 'truck-mix'\nto = 'amp-{{1..2}}'\noutput = 2\nchannels = 1\n{}",
+      feed, has_second_sender ? naming_of_sender(feed) : "",
+      has_second_sender ? "\n[[wall]]\nname = 'van'\nred = 'red-1'\nblue = 'blue-1'\nrefuse_clock = true\n" : "");
 }
 
 std::string random_feed_faults(Duration until, Dice dice) {

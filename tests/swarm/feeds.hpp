@@ -6,7 +6,7 @@
 namespace corvane::swarm {
 
 /// For the end of a plant's text: a wall socket, and a device that resamples its feed for two amplifiers.
-std::string more_to_take_in(Dice dice);
+std::string more_to_take_in(Dice dice, bool has_second_sender);
 
 std::string random_feed_faults(Duration until, Dice dice);
 

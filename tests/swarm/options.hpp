@@ -11,6 +11,9 @@ namespace corvane::swarm {
 /// Tests and documents name mixed nights from here on.
 inline constexpr std::uint64_t kFirstListedSeed = 500'000'000;
 
+/// Tests name mixed nights both below and above kFirstListedSeed, so no lower seed than this draws the later options.
+inline constexpr std::uint64_t kFirstSeedWithSettings = 2'000'000'000;
+
 struct Option {
   std::string_view flag;
   bool Draws::*is_on;
@@ -47,6 +50,12 @@ inline constexpr auto kOptions = std::to_array<Option>({
     {"--restores", &Draws::restores, 0.5, "", "The crew also labels, backs up and restores"},
     {"--feeds", &Draws::feeds, 0.2, "", "A device also takes in a feed from another clock", 771'000'000},
     {"--mutes-ahead", &Draws::mutes_ahead, 0.6, "--outputs", "Mutes pass the controller's long work", 780'000'000},
+    {"--wide", &Draws::wide, 0.15, "", "A receiver has up to 256 outputs", kFirstSeedWithSettings},
+    {"--many-scenes", &Draws::many_scenes, 0.2, "", "The crew has dozens of scenes", kFirstSeedWithSettings},
+    {"--wavs", &Draws::wavs, 0.2, "", "A stream loops a WAV file", kFirstSeedWithSettings},
+    {"--card-inputs", &Draws::card_inputs, 0.2, "", "Streams name their card's inputs", kFirstSeedWithSettings},
+    {"--second-sender", &Draws::second_sender, 0.5, "--feeds", "Another guest sends to the feed's groups",
+     kFirstSeedWithSettings},
 });
 
 /// `draws`, and the further options that the seed draws. The night is the one that the seed has with those flags.
@@ -54,7 +63,8 @@ inline Draws mixed(Draws draws, std::uint64_t seed) {
   Random dice = Random(seed).fork(500);
   if (dice.chance(0.15)) draws.temper = Temper::harsh;
   for (const Option& option : kOptions) {
-    const bool is_drawn = dice.chance(option.share) && (seed < kFirstListedSeed || seed >= option.added_at_seed);
+    const bool is_unlisted = seed < kFirstListedSeed && option.added_at_seed < kFirstSeedWithSettings;
+    const bool is_drawn = dice.chance(option.share) && (is_unlisted || seed >= option.added_at_seed);
     if (option.needs.empty() || draws.*std::ranges::find(kOptions, option.needs, &Option::flag)->is_on)
       draws.*option.is_on |= is_drawn;
   }

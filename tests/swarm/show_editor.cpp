@@ -95,6 +95,7 @@ void ShowEditor::reuse_old_name(toml::table renamed, Dice& dice) {
   renamed.insert_or_assign("name", old);
   renamed.erase("was");
   renamed.erase("id");
+  renamed.erase("card_inputs");
   blocks("stream").push_back(std::move(renamed));
   for (toml::node& route : blocks("route")) {
     if (text_at(route, "stream") == name && dice.chance(0.3)) route.as_table()->insert_or_assign("stream", old);
@@ -256,8 +257,12 @@ void ShowEditor::swap_names_of_streams(Dice& dice) {
 
 void ShowEditor::change_channels(Dice& dice) {
   toml::table& stream = any("stream", dice);
-  if (!is_audio(stream) || stream.contains("sdp")) return;
+  if (!is_audio(stream) || stream.contains("sdp") || stream.contains("wav")) return;
   const int channels = dice.one_of<int>({1, 2, 4, 8});
+  if (stream.contains("card_inputs")) {
+    stream.insert_or_assign("card_inputs", fmt::format("{}-{}", free_input_, free_input_ + channels - 1));
+    free_input_ += channels;
+  }
   stream.insert_or_assign("channels", channels);
   erase_blocks(blocks("route"), [&](const toml::node& route) {
     return text_at(route, "stream") == text_at(stream, "name") && number_at(route, "first_channel") > channels;

@@ -65,6 +65,7 @@ class ShowEditor {
   void change_backups(Dice& dice);
 
   toml::table file_;
+  int free_input_ = 61;  ///< no stream has had this input of a card, or a higher one
   std::set<std::string> voters_;
   std::set<std::string> voters_left_;  ///< in the file
   bool may_remove_voters_ = false;

@@ -10,6 +10,7 @@
 #include "swarm/feeds.hpp"
 #include "swarm/plant.hpp"
 #include "swarm/schedule.hpp"
+#include "swarm/settings.hpp"
 #include "swarm/show_changes.hpp"
 #include "swarm/voter_trouble.hpp"
 
@@ -19,6 +20,12 @@ namespace {
 std::filesystem::path saved(const std::filesystem::path& file, const std::string& text) {
   std::ofstream(file) << text;
   return file;
+}
+
+std::string more_settings(const Draws& draws, const Random& random, const std::filesystem::path& folder) {
+  return (draws.wide ? more_outputs(Dice(random.fork(1))) : "") +
+         (draws.wavs ? more_from_a_file(folder, Dice(random.fork(2))) : "") +
+         (draws.card_inputs ? more_from_a_card(Dice(random.fork(3))) : "");
 }
 
 Result<checker::Report> play(const show::Show& show, const Schedule& schedule, std::uint64_t seed, Draws draws,
@@ -35,6 +42,7 @@ Result<checker::Report> play(const show::Show& show, const Schedule& schedule, s
              .threads = 1,
              .late_copies_until = draws.copies ? schedule.healed : 0s,
              .mutes_ahead_until = draws.mutes_ahead ? schedule.healed : 0s,
+             .has_second_sender = draws.second_sender,
              .box_rounds = {schedule.healed + 5s, schedule.healed + 7s, schedule.healed + 9s, schedule.healed + 11s}},
             &unanswered);
       })
@@ -60,7 +68,8 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
   const std::optional<Dice> clocks =
       draws.all_devices_vote ? std::nullopt : std::optional(Dice(random.fork(30), temper));
   const double referenced = clocks && random.fork(31).chance(0.3) ? 0.8 : 0;
-  const bool has_crew = random.fork(3).chance(0.5) || draws.outputs || draws.two_stores;
+  const bool has_crew =
+      random.fork(3).chance(0.5) || draws.outputs || draws.two_stores || draws.wide || draws.many_scenes;
   std::optional<Meeting> meeting = draws.meeting;
   if (!meeting && !draws.all_devices_vote) meeting = draw_meeting(Dice(random.fork(40)));
   const std::string plant = std::string(draws.stock_election ? "election = \"stock\"\n" : "") +
@@ -68,7 +77,8 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
                             (has_crew ? more_to_patch(Dice(random.fork(4)), draws.two_stores) : "") +
                             (meeting ? more_to_align(Dice(random.fork(41))) : "") +
                             (draws.backups ? more_to_back_up(Dice(random.fork(110))) : "") +
-                            (draws.feeds ? more_to_take_in(Dice(random.fork(690))) : "");
+                            (draws.feeds ? more_to_take_in(Dice(random.fork(690)), draws.second_sender) : "") +
+                            more_settings(draws, random.fork(700), folder);
   const auto show = show::load_show(saved(folder / "show.toml", plant));
   if (!show) return tl::unexpected(show.error());
   Schedule schedule = random_schedule(*show, Dice(random.fork(2), temper), partial, clocks, draws.unseen_delays);
@@ -103,6 +113,8 @@ Result<checker::Report> run_trial(std::uint64_t seed, Draws draws, const std::fi
   if (has_crew && draws.ranges) schedule.text += random_ranges(schedule.healed, Dice(random.fork(52)));
   if (draws.backups) schedule.text += random_backup_events(schedule.healed, has_crew, Dice(random.fork(111)));
   if (draws.feeds) schedule.text += random_feed_faults(schedule.healed, Dice(random.fork(691)));
+  if (draws.wide) schedule.text += random_wide_edits(schedule.healed, Dice(random.fork(701)));
+  if (draws.many_scenes) schedule.text += random_scenes(schedule.healed, Dice(random.fork(702)));
   if (has_crew && draws.restores) schedule.text += random_restores(schedule.healed, Dice(random.fork(450)));
   if (has_crew && draws.armed) schedule.text += random_armed_changes(schedule.healed, Dice(random.fork(50)));
   if (has_crew && draws.copies) schedule.text += random_armed_edits(schedule.healed, Dice(random.fork(51)));

@@ -49,6 +49,12 @@ struct Draws {
   bool stock_election = false;
   bool own_latencies = false;  ///< devices have latencies of their own, which `edits` change
   bool feeds = false;          ///< a device takes in a feed from another clock, and both of its ends fail
+
+  bool wide = false;  ///< one receiver has many outputs
+  bool many_scenes = false;
+  bool wavs = false;           ///< a stream loops a file
+  bool card_inputs = false;    ///< streams name their card's inputs
+  bool second_sender = false;  ///< with `feeds`: another guest sends another sound to the feed's groups
 };
 
 /// Leaves show.toml, scenario.toml and the evidence in `folder`, which exists and is empty.
