@@ -14,7 +14,7 @@ Each verdict is by a model that did not write the change, and by reading, unless
 | The manual's sum for a feed's lost packet | The manual was wrong, and both builds give 3.0 ms |
 | Two `ScatteredRoutes` tests want 35 gaps for 31 | They had pinned the unreported loss at a change of delay. One now counts what was played too. Nobody checked |
 | The test of a failover that waits for a thaw now plants that failover | Nobody checked |
-| The checker's excuse for an outcome that is unknown, in `ack.cpp` | Too wide. Not yet narrowed |
+| The checker's excuse for an outcome that is unknown, in `ack.cpp` | Too wide. [Narrowed since](sharpening-the-checker.md) |
 | `AStockMaster`, for Syncs that queue | Weaker than it need be |
 | Two `DeployedKeys` tests | Slightly weaker: neither tests a crash |
 | The test of a restore onto an empty plant follows the new steps | Nobody checked |
@@ -27,7 +27,7 @@ Each verdict is by a model that did not write the change, and by reading, unless
 
 | Change | Verdict |
 |---|---|
-| The field checker, at a sender's unclean end | Looser: "played but never sent" is not judged for the last 200 ms, even with one lane, or for 1,600 packets of an unknown format. Not yet narrowed |
+| The field checker, at a sender's unclean end | Looser: "played but never sent" is not judged for the last 200 ms, even with one lane, or for 1,600 packets of an unknown format. [Narrowed since](sharpening-the-checker.md) |
 | `send_less` removes a run of 100 packets or more | It no longer tests a short one |
 | The test of a node that unplugs itself waits for new gaps | Stricter on counts. Its ten tries could hide one hang-up's unreported loss |
 | Night 340009630 left the expected failures | It passes by chance, and its cause is not mended |
@@ -38,8 +38,8 @@ Each verdict is by a model that did not write the change, and by reading, unless
 | On the real clock, native rehearsals may start a first route late, and behind ptp4l need only arrivals | Looser there. Their twins on the fake clock keep the old assertions |
 | The checker's `names_delay` | The same for old evidence. It trusts the product's `pins_delay` |
 | Every port of the switches' fixture can lag | Its stalls no longer cover a backlog that is read at once |
-| The test of systemd's units expects nice -10 on a crowded machine, and real time on another | Nobody checked |
-| The tests of a failover count gaps from when their plant plays | They had failed once, on a rack's first wait for a slow etcd. The checker still judges that wait. Nobody checked, and whether the wait has grown is not traced |
+| The test of systemd's units expects nice -10 on a crowded machine, and real time on another | As strict. It follows a change of the product. A second device keeps the old assertion, and the policy is now asserted too |
+| The tests of a failover count gaps from when their plant plays | They had failed once, on a rack's first wait for a slow etcd. Looser: any gap in the first second passed, and so did as many on a later route of that output. Now the start may have only that wait, and the stream must be the same. The checker judges its length. Whether it has grown is not traced |
 | An older tokens file with no sign of its age became a stated limit | It cannot be told from a revocation. One variant of the finder's case still fails |
 
 ## Night 580000871

@@ -10,6 +10,7 @@ import time
 import numpy as np
 import pytest
 from etcd_cluster import NAMES, Cluster
+from forgery import SECOND, Forgery
 from live import PATIENCE_S, eventually, now, rig_module, running, sleep
 from patching import add, apis_of, playing, show_file
 from product import Run, corvane, key_file
@@ -79,14 +80,19 @@ class Venue:
         self.first_gaps = {}
 
     def await_start(self):
-        """A rack reports its first wait for a slow etcd as a gap. The verdict at the end judges that."""
+        """A rack reports its first wait for a slow etcd as a gap. That is the only gap which it may have had."""
         self.leader()
         eventually(self.plant.is_playing)
         sleep(1)
-        self.first_gaps = {(route["receiver"], route["output"]): route["gaps"] for route in self.plant.harmed()}
+        self.first_gaps = {self.key_of(route): route["gaps"] for route in self.plant.harmed()}
+        self.started_s = now()
+
+    @staticmethod
+    def key_of(route):
+        return route["receiver"], route["output"], route["stream"]
 
     def harmed(self, receiver=None):
-        return [it for it in self.plant.harmed(receiver) if it["gaps"] != self.first_gaps.get((it["receiver"], it["output"]))]
+        return [it for it in self.plant.harmed(receiver) if it["gaps"] != self.first_gaps.get(self.key_of(it))]
 
     def leader(self):
         """Waits until one leads a settled plant, and the other knows it."""
@@ -134,7 +140,11 @@ def venue(tmp_path_factory):
             # The counters say nothing of the routes that were replaced. The evidence has every packet and every reply.
             code, verdict = plant.interrupt()
             print(verdict)
-            Run(folder / "out", code, verdict, "").assert_holds("play", "gaps")
+            run = Run(folder / "out", code, verdict, "")
+            run.assert_holds("play", "gaps")
+            evidence = Forgery(run, folder)
+            at_the_start = [each for name in ("array", *WEDGES) for each in evidence.records(name) if each[0] < venue.started_s * SECOND]
+            assert {each[-1] for each in at_the_start if each[1] == "gap"} <= {"waiting"}
 
 
 def assert_kept(venue, editor):

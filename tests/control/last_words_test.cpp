@@ -133,6 +133,19 @@ TEST_F(Words, ANewLeaderMovesNoScenePastAnArmedChangeForARackThatWasAway) {
   EXPECT_EQ(playing(1), playing(0));
 }
 
+// A scene that some rack has played keeps its sample anyway.
+TEST_F(Words, ANewLeaderMovesNoScenePastAnArmedChangeThoughNoRackHasPlayedIt) {
+  ASSERT_EQ(ask(SaveScene{"first", {}, std::vector{add(1, 0, 1), add(1, 2, 1)}}).outcome, Outcome::acknowledged);
+  cut(1);
+  model.controller().reboot();
+  model.run_for(2s);
+  ASSERT_EQ(ask(RecallScene{"first"}).outcome, Outcome::pending);
+  ask(timed(1s, {add(1, 0, 2)}), 2s);
+  model.controller().reboot();
+  mend(1);
+  EXPECT_EQ(playing(1), (Feeds{stereo(0, 2), stereo(2, 1)}));
+}
+
 TEST_F(Words, AnEditComesAfterAnArmedChangeThatHasSwitchedThoughItsRacksReportsAreSlow) {
   const Reply armed = ask(timed(4s, {add(0, 0, 1)}));
   // The test carries every datagram itself.

@@ -3,17 +3,19 @@
 
 #include <gtest/gtest.h>
 #include <sched.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 
 namespace corvane::native {
 namespace {
 
-enum Finding : std::uint8_t { ignores_outgoing, looks_at_outgoing, not_permitted };
+enum Finding : std::uint8_t { ignores_outgoing, looks_at_outgoing, not_permitted, has_no_ring };
 
 Finding stop_a_ring() {
   if (unshare(CLONE_NEWUSER | CLONE_NEWNET) != 0) return not_permitted;
+  if (socket(AF_PACKET, SOCK_RAW, 0) < 0) return not_permitted;
   const Result<PacketRing> ring = PacketRing::open(16);
-  if (!ring) return not_permitted;
+  if (!ring) return has_no_ring;
   ring->stop_taking();
   int ignores = 0;
   socklen_t size = sizeof ignores;

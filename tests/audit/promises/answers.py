@@ -64,6 +64,11 @@ class Answers:
         return due <= request["answered"] and (due <= request["replies"][0]["got"] + LEAST_NOTICE
                                                or self.truth.disturbed(request["asked"], due))
 
+    def was_lost_before(self, edit, apply):
+        """An apply leaves an edit that its store has lost, and then ends as superseded."""
+        return (edit.get("kind") not in (None, "apply") and edit["outcome"] != "refused" and edit["asked"] <= apply["asked"]
+                and self.truth.store_lost(edit["asked"], apply["answered"]))
+
     def judge_supersession(self, request):
         """Something else must have touched one of its outputs, or taken it back. A withdrawal must have come too late."""
         truth, begin, end = self.truth, request["asked"], request["answered"]
@@ -71,6 +76,8 @@ class Answers:
             return
         places = {key[:2] for key, writes in self.registers.writes.items() if any(w.request is request for w in writes)}
         others = [each.request for key, writes in self.registers.writes.items() if key[:2] in places for each in writes]
+        if request["kind"] == "apply" and any(self.was_lost_before(each, request) for each in others):
+            return
         others += truth.applies + [each for each in truth.requests if each.get("withdraws") == request["id"]]
         if not any(each is not request and each.get("asked", end + 1) <= end and each["answered"] >= begin
                    and each["outcome"] != "refused" for each in others) and request["kind"] not in ("save", "delete"):
@@ -220,10 +227,12 @@ class Answers:
             for (_, output), entries in (each for each in joined.items() if each[0][0] == receiver):
                 for first, last, packets, cause in entries:
                     # An entry stands for the gaps in its range only if it counts all their packets.
-                    missed = {packet for gap in gaps if gap[1] + 1 == output and gap[5] == cause
-                              for packet in range(max(first, gap[3]), min(last + 1, gap[3] + gap[4]))}
-                    if len(missed) <= packets:
+                    missed = [packet for gap in gaps if gap[1] + 1 == output and gap[5] == cause
+                              for packet in range(max(first, gap[3]), min(last + 1, gap[3] + gap[4]))]
+                    if len(set(missed)) <= packets:
                         logged[receiver, output].update(missed)
+                    if packets > len(missed) and not any(life.said["renumbered"] for life in truth.lives(receiver)):
+                        truth.breaks("D59", f"the show log counts {packets} packets at {receiver}, which missed {len(missed)}")
             lost = [gap[0] / S for gap in gaps if gap[3] not in logged[receiver, gap[1] + 1]
                     and gap[0] / S < truth.end - 2]
             truth.figures["gap_reports"] += len(gaps)

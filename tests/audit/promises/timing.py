@@ -69,6 +69,28 @@ def behind_a_faulty_path(truth, n):
                             & (clocks.possible[g] == clocks.possible[n]) for g in masters], axis=0), 10)
 
 
+def in_a_handover_with_a_device_off(truth):
+    """For 2 s after such an order to take over. The absent device cannot pledge that it has left the old leader."""
+    during = np.zeros(truth.length, bool)
+    for life in (life for lives in truth.run.lives.values() for life in lives):
+        for t, order in life.said["obeyed"]:
+            if order == "take-over" and not truth.clocks.running[truth.clocks.devices, span(t / S - 1, t / S + 1)].all():
+                during[span(t / S, t / S + 2)] = True
+    return during
+
+
+def admit_handovers(truth):
+    forbid, during = truth.clocks.forbid, in_a_handover_with_a_device_off(truth)
+
+    def forbid_or_admit(promise, wrong, what):
+        if what.endswith(("has a sound path and no lock", "loses its lock")) and (wrong & during).any():
+            truth.breaks("D14", f"{what} from {(wrong & during).argmax() / 1000}, at a handover while a device is off", "L17")
+            wrong = wrong & ~during
+        forbid(promise, wrong, what)
+
+    truth.clocks.forbid = forbid_or_admit
+
+
 def admit_faulty_paths(truth):
     """lab/checker/README.md asks for no lock there, even if a backup and most voters are on the device's own side."""
     forbid = truth.clocks.forbid
@@ -86,6 +108,7 @@ def admit_faulty_paths(truth):
 
 def judge_timing(truth):
     excuse_handovers(truth)
+    admit_handovers(truth)
     admit_faulty_paths(truth)
     for judge in (judge_locks, judge_bounds, judge_slew):
         judge(truth)
