@@ -442,9 +442,10 @@ bool may_be_unknowable(const CheckContext& context, const evidence::Told& told, 
            std::ranges::any_of(context.versions.all(), has_it);
   };
   return std::ranges::any_of(context.requests.all(), [&](const Request& it) {
+    // The records leave out an edit whose receiver the show lacks, and such a request has no place in the log.
+    const bool may_name_any = it.head.deed != evidence::Deed::patch || it.restores || it.reply.order == 0;
     for (NodeId node = 0; it.head.request == told.request && node < context.node_count(); ++node) {
-      const bool may_have_a_part = it.head.deed != evidence::Deed::patch || it.restores || it.names_missing_outputs ||
-                                   it.edits.contains(node) || it.settings.contains(node);
+      const bool may_have_a_part = may_name_any || it.edits.contains(node) || it.settings.contains(node);
       if (may_have_a_part && is_removed(node)) return true;
     }
     return false;
