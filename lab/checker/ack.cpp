@@ -262,9 +262,23 @@ class Claim {
            });
   }
 
+  /// Whether the box had taken this request by then, and had not just taken a version of the show, which may be old.
+  bool was_in_its_turn(TrueTime at) const {
+    if (!context_.table_steps.contains(box_.node)) return false;
+    bool has_taken_it = false;
+    for (const auto& [when, step] : context_.table_steps.at(box_.node)) {
+      if (when > at) break;
+      if (step.cause == control::TableCause::took_show && when + kSettled >= at) return false;
+      has_taken_it |= step.key == request_.head.request;
+    }
+    return has_taken_it;
+  }
+
   /// Whether another request may have stopped the route, or else begun it. One that was on time did so on its sample.
   bool is_anothers_doing(const Spell& spell, bool is_its_stop, std::int64_t renumbering) const {
+    if (is_alone()) return false;
     const TrueTime at = is_its_stop ? spell.stopped : spell.started;
+    if (!was_in_its_turn(at) || !intersects(step_.touched, spell.feed.outputs())) return true;
     return std::ranges::any_of(rack_.expected.steps(), [&](const Step& other) {
       const Request& it = *other.request;
       if (&other == &step_ || !intersects(while_open(other), between(at - kSettled, at + 1ns)) || !may_touch(it, spell))
