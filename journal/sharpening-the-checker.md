@@ -51,3 +51,8 @@ The sim has no card, so card inputs try only the show's bookkeeping. The second 
 
 Not done: following a stopped control thread to the marks, and other blocking calls in a controller's long work.
 The failover's 5 s still depend on the host, since etcd keeps the wall clock while the plant keeps its own. A killed leader took 4.79 s at a load of 100, at nice 15.
+
+## Fresh nights
+
+A few hundred mixed nights ran while the rules settled. The scene's rule first blamed two right nights (711997 and 2100000197), for routes that began before the rack had taken the scene. It now judges a scene beside others only from then on.
+Nights 2100000017 and 2100000504 are wrong by the earlier checker too. They are expected failures, and are not traced.
