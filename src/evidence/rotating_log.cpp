@@ -10,6 +10,8 @@ namespace {
 
 /// So a full folder loses a sixteenth of its history at a time.
 constexpr std::uintmax_t kSegments = 16;
+/// The node's routes are on the same disk, and so may be other nodes' evidence.
+constexpr std::uintmax_t kSharesOfDisk = 4;
 
 /// What a file takes on a disk with blocks of 4 KiB. Zero if there is no such file.
 std::uintmax_t space_of(const std::filesystem::path& file) {
@@ -23,8 +25,9 @@ std::uintmax_t space_of(const SegmentFiles& files) { return space_of(files.heade
 
 }  // namespace
 
-RotatingLog::RotatingLog(std::filesystem::path folder, std::uintmax_t most_bytes, SegmentHeader header)
-    : folder_(std::move(folder)), most_bytes_(most_bytes), header_(std::move(header)) {}
+RotatingLog::RotatingLog(std::filesystem::path folder, std::uintmax_t most_bytes, SegmentHeader header,
+                         Duration least_time)
+    : folder_(std::move(folder)), most_bytes_(most_bytes), header_(std::move(header)), least_time_(least_time) {}
 
 Result<> RotatingLog::append(std::span<const Record> batch) {
   if (batch.empty()) return {};
@@ -80,13 +83,20 @@ Result<> RotatingLog::begin_segment() {
 /// Leaves room for twice a segment's share, because a segment is closed only after it has outgrown that share.
 void RotatingLog::make_room() const {
   const std::vector<SegmentFiles> segments = segments_in(folder_);
+  std::error_code error;
+  const std::filesystem::space_info disk = std::filesystem::space(folder_, error);
+  std::uintmax_t room = error ? 0 : disk.available;
+  for (const SegmentFiles& each : segments) room += space_of(each);
+  const auto now = std::filesystem::file_time_type::clock::now();
   std::uintmax_t taken = 2 * most_bytes_ / kSegments;
+  bool is_recent = least_time_ > 0ns;
   for (auto each = segments.rbegin(); each != segments.rend(); ++each) {
     taken += space_of(*each);
-    if (taken <= most_bytes_) continue;
-    std::error_code ignored;
-    std::filesystem::remove(each->records, ignored);
-    std::filesystem::remove(each->header, ignored);
+    const auto written = std::filesystem::last_write_time(each->records, error);
+    is_recent = is_recent && (error || now - written < least_time_);
+    if (taken <= most_bytes_ || (is_recent && taken <= room / kSharesOfDisk)) continue;
+    std::filesystem::remove(each->records, error);
+    std::filesystem::remove(each->header, error);
   }
 }
 

@@ -14,7 +14,9 @@ namespace corvane::evidence {
 class RotatingLog {
  public:
   /// Segments that are in `folder` already are kept, and count towards `most_bytes`.
-  RotatingLog(std::filesystem::path folder, std::uintmax_t most_bytes, SegmentHeader header);
+  /// Those of the last `least_time` may go beyond that, up to a quarter of the room that the disk would have without
+  /// them.
+  RotatingLog(std::filesystem::path folder, std::uintmax_t most_bytes, SegmentHeader header, Duration least_time = {});
 
   /// Writes and seals the records, so that they outlive a kill. After an error the next batch begins a new segment.
   Result<> append(std::span<const Record> batch);
@@ -34,6 +36,7 @@ class RotatingLog {
   std::filesystem::path folder_;
   std::uintmax_t most_bytes_;
   SegmentHeader header_;
+  Duration least_time_;
   SegmentFiles files_;
   std::optional<FileSink> sink_;
   TrueTime last_;

@@ -34,7 +34,7 @@ struct Arguments {
   std::filesystem::path state;
   std::filesystem::path show;
   native::Options options;
-  double evidence_mib = 64;
+  std::optional<double> evidence_mib;
   std::filesystem::path config;
   std::string keys;  ///< the text of a key file, from the config file
   std::vector<std::string> machine_switches;
@@ -111,7 +111,9 @@ Result<> load_keys(const assembly::Boot& boot, const Arguments& arguments, bool 
 /// Evidence goes beside the node's state, unless it is given a folder.
 void place_evidence(const Arguments& arguments, const std::filesystem::path& store, native::Options& options) {
   native::EvidenceOptions& evidence = options.evidence;
-  evidence.most_bytes = static_cast<std::uintmax_t>(arguments.evidence_mib * (1 << 20));
+  constexpr Duration kThreeNights = 80h;
+  evidence.most_bytes = static_cast<std::uintmax_t>(arguments.evidence_mib.value_or(64) * (1 << 20));
+  if (!arguments.evidence_mib) evidence.least_time = kThreeNights;
   const std::filesystem::path state = options.disk.value_or(store);
   if (evidence.folder.empty() && !state.empty()) evidence.folder = state.string() + ".evidence";
   if (evidence.folder.empty() && evidence.most_bytes > 0)
@@ -299,7 +301,7 @@ void declare_native(CLI::App& options, Arguments& arguments) {
       ->type_name("DIR");
   options
       .add_option("--evidence-mib", arguments.evidence_mib,
-                  "The most space that its evidence takes; else 64. With 0 it keeps none")
+                  "The most space that its evidence takes; else 64, or what 80 hours need. With 0 it keeps none")
       ->check(CLI::Range(0.125, 1e6) | CLI::Range(0.0, 0.0));
   options.add_flag("--log-json", arguments.log_json, "Log a JSON object on each line");
   // This shows how a lock or a stream was lost; its cost was not measured. Off, because it fills the log. Turn it on

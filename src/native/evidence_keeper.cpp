@@ -29,7 +29,7 @@ bool is_urgent(const evidence::Fact& fact) {
 EvidenceKeeper::EvidenceKeeper(const show::Show& show, const EvidenceOptions& options, evidence::SegmentHeader header)
     : condenser_(show, no_faults_, batch_),
       now_(header.booted),
-      log_(options.folder, options.most_bytes, std::move(header)),
+      log_(options.folder, options.most_bytes, std::move(header), options.least_time),
       writer_(std::bind_front(&EvidenceKeeper::write_until, this)) {
   write({now_, evidence::Boot{}});
 }

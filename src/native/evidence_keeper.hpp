@@ -16,6 +16,7 @@ namespace corvane::native {
 struct EvidenceOptions {
   std::filesystem::path folder;  ///< empty for none
   std::uintmax_t most_bytes = 0;
+  Duration least_time{};  ///< see evidence::RotatingLog
 };
 
 /// A slow, full or broken disk costs evidence and nothing else. The loss is recorded and logged.

@@ -66,8 +66,10 @@ Result<Sinks> open_sinks(const OwnShow& own, evidence::SegmentHeader header, con
     sinks.push_back(std::move(*listener));
   }
   if (options.evidence.folder.empty()) return sinks;
-  spdlog::info("it keeps up to {:g} MiB of evidence in {}",
-               static_cast<double>(options.evidence.most_bytes) / (1 << 20), options.evidence.folder.string());
+  const Duration least_time = options.evidence.least_time;
+  spdlog::info("it keeps up to {:g} MiB of evidence in {}{}",
+               static_cast<double>(options.evidence.most_bytes) / (1 << 20), options.evidence.folder.string(),
+               least_time > 0ns ? fmt::format(", or more to last {} hours", least_time / 1h) : "");
   header.boot_id = entropy();
   header.booted = machine_now();
   header.booted_calendar = machine_calendar() + from_seconds(options.error_seconds);

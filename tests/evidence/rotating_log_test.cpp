@@ -48,6 +48,18 @@ TEST_F(ARotatingLog, NeverOutgrowsItsSizeThroughManyStartsAndUsesMostOfIt) {
   EXPECT_GT(size(), kMostBytes / 2);
 }
 
+TEST_F(ARotatingLog, OutgrowsItsSizeToKeepItsLeastTimeAndNoMore) {
+  RotatingLog log(folder, kMostBytes, {}, 80h);
+  for (int second = 0; second < 400; ++second) append_second(log);
+  const std::vector<SegmentFiles> segments = segments_in(folder);
+  ASSERT_EQ(segments.front().number, 1);
+  ASSERT_GT(size(), 3 * kMostBytes / 2);
+
+  fs::last_write_time(segments[2].records, fs::file_time_type::clock::now() - 81h);
+  for (int second = 0; second < 30; ++second) append_second(log);
+  EXPECT_EQ(segments_in(folder).front().number, 4);
+}
+
 TEST_F(ARotatingLog, KeepsWhatItHasSyncedThroughAPowerCut) {
   test::SyncedFolder disk;
   RotatingLog log(folder, kMostBytes, {});
