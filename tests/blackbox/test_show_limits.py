@@ -52,6 +52,35 @@ def test_an_oversized_show_is_refused_briefly_with_its_limit_in_bounded_memory(k
     assert done.returncode == 2 and limit in done.stderr and len(done.stderr) < 2000, done.stderr[:2000]
 
 
+def chain(switches):
+    links = "".join(f'{{ name = "s{n}", uplink = "s{n - 1}" }},' for n in range(2, switches + 1))
+    return f'latency = "1s"\nswitch = [{{ name = "s1" }}, {links}]\ngrandmaster = [{{ name = "gm", switch = "s1" }}]\n'
+
+
+def with_routes(count):
+    one_more = '{ stream = "main", to = "spare" }' if count % 100 else ""
+    devices = amplifiers(count // 100, ", outputs = 100") + '{ name = "spare", kind = "amplifier" }'
+    return show(devices, '{ name = "s{1..100}", from = "box", channels = 1 }', '{ stream = "s*", to = "a*" },' + one_more)
+
+
+# A show of so many, the most that it may have, and what one more is told.
+AT_THE_LIMIT = {
+    "streams": (lambda count: show(amplifiers(200), f'{{ name = "s{{2..{count}}}", from = "a*", channels = 1 }}'), 20_000, "20000 streams"),
+    "routes": (with_routes, 100_000, "100000 routes"),
+    "name": (lambda count: show(name="x" * count), 255, "255 bytes"),
+    "bytes": (lambda count: show().ljust(count, "#"), 32 << 20, "32 MiB"),
+    "chain": (chain, 255, "255"),
+}
+
+
+@pytest.mark.parametrize("kind", AT_THE_LIMIT)
+def test_a_show_at_its_limit_is_read_in_bounded_memory_and_one_past_it_is_refused(kind, tmp_path):
+    text, most, limit = AT_THE_LIMIT[kind]
+    within, beyond = (plan_within_bounds(as_file(text(count), tmp_path / "show.toml")) for count in (most, most + 1))
+    assert within.returncode == 0, within.stderr[:2000]
+    assert beyond.returncode == 2 and limit in beyond.stderr, beyond.stderr[:2000]
+
+
 def test_a_file_with_no_end_is_refused():
     assert "32 MiB" in plan_within_bounds("/dev/zero").stderr
 

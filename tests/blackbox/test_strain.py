@@ -133,6 +133,30 @@ def test_a_large_request_is_taken_and_one_past_its_limit_is_told_why_not(api, ki
     assert words in answer_to(too_large)[1]
 
 
+@pytest.mark.parametrize("kind", ["patch", "wide patch", "gains", "patterns", "tone", "scene", "labels"])
+def test_a_request_that_is_just_within_its_limit_is_taken(api, kind):
+    method, path, body, _, too_large, _ = KINDS[kind]
+    status, said = eventually(lambda: (answer := api.raw(method, path, body(too_large - 1)))[0] != 503 and answer)
+    assert status in (200, 202), said[:500]
+
+
+def test_refused_patches_of_as_many_foreign_streams_as_are_allowed_leave_nothing_behind(room, api):
+    def patch(first, count):
+        sdp = "v=0\no=- 1 0 IN IP4 10.1.0.9\ns=x\nt=0 0\nm=audio 5004 RTP/AVP 96\nc=IN IP4 239.{}.{}.{}\na=rtpmap:96 L24/48000/1\n"
+        edits = [{**add(f"foreign-{n}", "amp", 2), "sdp": sdp.format(69 + n // 62500, n // 250 % 250, n % 250 + 1)}
+                 for n in range(first, first + count)]
+        return api.raw("POST", "/routes", {"edits": [*edits, add("main", "amp", 17)]})[1]
+
+    def memory_after(patches):
+        for each in patches:
+            assert "no output 17" in patch(2048 * each, 2048)
+        return int(re.search(r"VmRSS:\s*(\d+)", Path(f"/proc/{room[2]}/status").read_text())[1]) << 10
+
+    assert "2048" in patch(0, 2049)
+    before = memory_after(range(3))
+    assert memory_after(range(3, 23)) - before < 20 * MIB
+
+
 def test_every_change_refuses_a_body_of_junk_at_the_limit_and_any_body_past_it(api):
     junk = '{"edits": [' + ",".join(["0"] * 100_000) + '], "text": "' + "x" * (7 * MIB) + '"}'
     for each in api.get("")["endpoints"]:
