@@ -137,12 +137,11 @@ def test_only_the_last_11_ms_before_a_power_cut_can_go_unreported(tmp_path):
         assert packet_at(run, ms * 10**6) - latency - max(reported(run)) <= 11
 
 
-@is_open
 def test_the_show_log_gets_every_gap_of_a_controllers_absence(tmp_path):
     run, log = show_log(tmp_path, '{ at = "3s", for = "1.2s", do = "loss", node = "amp", traffic = "media", pattern = "x." }')
     logged = sum(entry["packets"] for entry in log if entry["kind"] == "gap")
     assert logged > 500
-    should(logged == len(reported(run)), (logged, len(reported(run))))
+    assert logged == len(reported(run))
 
 
 @is_open

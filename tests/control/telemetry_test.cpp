@@ -318,9 +318,10 @@ TEST_F(Telemetry, OneCopyThatDiffersIsATrouble) {
 
 TEST_F(Telemetry, ALongOutageIsOneIncidentAndAnOverflowIsCounted) {
   for (media::PacketNumber i = 0; i < 5000; ++i) incident_log().note_gap({.first = 40 * i, .packets = 40});
-  for (media::PacketNumber i = 0; i < 1000; ++i) incident_log().note_gap({.output = 1, .first = 10 * i, .packets = 1});
+  for (media::OutputId output = 1; output <= 1000; ++output) incident_log().note_gap({.output = output, .packets = 1});
   model.run_for(2s);
   EXPECT_EQ(gaps.at(0).packets, 200'000);
+  EXPECT_GT(lost, 0);
   EXPECT_EQ(gaps.size() + lost, 1001);
 }
 

@@ -31,7 +31,8 @@ void IncidentLog::note_carrier(Leg leg, bool up) {
 
 void IncidentLog::note_gap(const media::Gap& gap) {
   // A long outage is reported piece by piece, and must not fill the log. Nor must steady loss.
-  const bool joins_all = is_in_storm || (is_being_taken && incidents_.size() >= kCapacity / 2);
+  const bool is_hurried = is_in_storm || (is_being_taken && incidents_.size() >= kCapacity / 2);
+  const bool joins_all = is_hurried || incidents_.size() == kCapacity;
   for (std::size_t i = incidents_.size(); i > told_; --i) {
     auto* earlier = std::get_if<media::Gap>(&incidents_[i - 1].what);
     if (!earlier || earlier->output != gap.output) continue;
@@ -44,7 +45,7 @@ void IncidentLog::note_gap(const media::Gap& gap) {
     if (gap.first < next || (gap.first > next && !joins_all)) break;
     if (last || gap.first > next) last = gap.first + gap.packets - 1;
     earlier->packets += gap.packets;
-    ++gaps_revision_;
+    gaps_revision_ += is_hurried || !last;
     return;
   }
   gaps_revision_ += incidents_.size() < kCapacity;

@@ -20,8 +20,8 @@ class IncidentLog {
   /// So the work of the device and the controller does not grow with the gaps. See journal/overload.md.
   bool is_in_storm = false;
 
-  /// While a controller takes its gaps, a log that is half full joins them too. With none it fills, and then needs no
-  /// more saves.
+  /// While a controller takes its gaps, a log that is half full joins them too. With none it fills, and joins them
+  /// only then, which needs no more saves.
   bool is_being_taken = false;
 
   /// Incidents from now on happen at this time.

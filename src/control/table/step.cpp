@@ -19,6 +19,7 @@ namespace {
 using Kind = Table::Kind;
 using proto::Receipt;
 
+/// Or two for each output, which an NMOS salvo may need.
 constexpr std::ptrdiff_t kMostCues = 256;
 
 bool is_imminent(const proto::Cue& cue) { return cue.fired() == 0 && !cue.scheduled(); }
@@ -254,8 +255,11 @@ Result<> change(Table& table, const proto::Op& op, Receipt& receipt) {
     fire(table, std::move(cue), rank_of(table, op), Before(table), receipt);
     return {};
   }
-  if (std::ranges::count(table.cues(), 0U, &proto::Cue::fired) >= kMostCues)
-    return fail("{} has {} cues waiting already", table.show().name(), kMostCues);
+  // Armed changes have room of their own, so that they keep out no recall.
+  const auto is_like_it = [&](const proto::Cue* it) { return it->fired() == 0 && it->scheduled() == op.scheduled(); };
+  const std::ptrdiff_t most = std::max<std::ptrdiff_t>(kMostCues, 2 * std::ptrdiff_t{table.show().outputs()});
+  if (std::ranges::count_if(table.cues(), is_like_it) >= most)
+    return fail("{} has {} cues waiting already", table.show().name(), most);
   cue.set_at(op.at());
   cue.set_scheduled(op.scheduled());
   cue.set_id(op.id());
