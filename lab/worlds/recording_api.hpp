@@ -59,6 +59,7 @@ class RecordingApi final : public control::ControllerApi {
   void run_long_work(const std::function<void()>& work) const override { desk_.run_long_work(work); }
   bool has_deadline() const override { return desk_.has_deadline(); }
   bool is_behind() const override { return desk_.is_behind(); }
+  Duration since_swamped() const override { return desk_.since_swamped(); }
   Duration lead_of_version(Duration least) const override { return desk_.lead_of_version(least); }
   std::size_t mute_ahead(const control::Request& request, std::optional<control::ShowVersion> up_to) override;
   bool order(NodeId node, control::Order order) override;

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "assembly/forwarding.hpp"
+#include "assembly/named_sample.hpp"
 #include "assembly/timing_settings.hpp"
 #include "base/random.hpp"
 #include "control/stored.hpp"
@@ -420,7 +421,9 @@ Result<control::CompiledShow> compile_revision(bool is_reset, Bytes current_docu
   mark_replaced_voters(*current, revision, *next);
   mark_changes(*current, revision, *next);
   const bool reuses_a_name = show::reuses_a_name(*current, *next);
+  std::optional<control::NamedSample> sample = named_sample(*current, *next, revision.number);
   control::CompiledShow compiled = compile(std::move(*next));
+  compiled.named_sample = std::move(sample);
   compiled.reuses_a_name = reuses_a_name;
   return compiled;
 }

@@ -266,6 +266,8 @@ class ControllerApi {
 
   /// The nodes' reports are queueing for it, so long work should leave it time to read them.
   virtual bool is_behind() const = 0;
+  /// Since it was last so far behind that reports may have been lost in its own queues. The longest time if never.
+  virtual Duration since_swamped() const = 0;
   /// See Plant::lead_of_version().
   virtual Duration lead_of_version(Duration least) const = 0;
 

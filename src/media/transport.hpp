@@ -76,6 +76,28 @@ struct Transport {
     for (const Playback& each : playback) found = each.from <= sample ? each : found;
     return found;
   }
+
+  /// Of the one command that it has had since it was `before`.
+  SampleTime sample_since(const Transport& before) const {
+    return takes == before.takes || takes.empty() ? last_command().from
+           : takes.back().until == SampleTime{}   ? takes.back().from
+                                                  : takes.back().until;
+  }
+
+  /// As if that command had been given for a later sample.
+  void postpone(const Transport& before, SampleTime from, SampleTime to) {
+    for (Take& take : takes) {
+      if (std::ranges::count(before.takes, take) > 0) continue;
+      (take.until == from ? take.until : take.from) = to;
+    }
+    if (takes != before.takes || playback.empty()) return;
+    const Playback earlier = playback.size() > 1 ? playback[playback.size() - 2] : Playback{};
+    Playback& last = playback.back();
+    last = last == earlier.stopped_at(from)   ? earlier.stopped_at(to)
+           : last == earlier.resumed_at(from) ? earlier.resumed_at(to)
+                                              : Playback{to, last.mode, last.position};
+  }
+
   bool operator==(const Transport&) const = default;
 };
 

@@ -148,9 +148,10 @@ void Model::Node::power_on() {
     start_agent();
     return;
   }
-  desk.emplace(
-      real ? real->controller : settings_of_controller(plant, model_.edited_, model_.file, id, model_.learns_addresses),
-      model_.random_.next(), static_cast<Outlet&>(*this), [this] { return now(); });
+  ControllerSettings its =
+      real ? real->controller : settings_of_controller(plant, model_.edited_, model_.file, id, model_.learns_addresses);
+  its.log_capacity = model_.log_capacity;
+  desk.emplace(std::move(its), model_.random_.next(), static_cast<Outlet&>(*this), [this] { return now(); });
   desk->subscribe([this](const Event& event) {
     if (const auto* reply = std::get_if<Reply>(&event)) model_.replies_[reply->id] = *reply;
     if (model_.on_event) model_.on_event(event);

@@ -77,8 +77,9 @@ class Model {
 
   Duration refounded_by{};  ///< no node is told when it changes
   std::set<StreamId> silent_streams;
-  bool learns_addresses = false;        ///< what a controller is told as it powers up
-  std::map<Uid, wire::Ipv4> addresses;  ///< that a controller has learnt
+  bool learns_addresses = false;                     ///< what a controller is told as it powers up
+  std::map<Uid, wire::Ipv4> addresses;               ///< that a controller has learnt
+  std::optional<RequestLog::Capacity> log_capacity;  ///< likewise
   double loss = 0;
   double duplication = 0;
   Duration jitter{};

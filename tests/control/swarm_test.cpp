@@ -48,6 +48,11 @@ class Swarm {
     calm_ = random_.uniform(0.02, 0.3);
   }
 
+  void draw_tiny_logs() {
+    model_.log_capacity = {2 + random_.below(7), 2 + random_.below(7), 2 + random_.below(7)};
+    for (std::size_t i = 0; i < controllers_; ++i) model_.controller(i).reboot();
+  }
+
   /// The first thing that went wrong, or nothing.
   std::string run() {
     for (int step = 0; step < 600 && complaint_.empty(); ++step) {
@@ -322,6 +327,17 @@ TEST(RouteSwarm, NothingIsAcknowledgedFalselyOrUndoneAndEverythingSettles) {
   }
   EXPECT_GT(acknowledged, 10 * corvane::test::seeds(60).size());
   fmt::print("{} acknowledged\n", acknowledged);
+}
+
+TEST(RouteSwarm, TheSameHoldsWithLogsOfRequestsThatAreAlwaysFull) {
+  std::size_t acknowledged = 0;
+  for (const std::uint64_t seed : corvane::test::seeds(40)) {
+    Swarm swarm(seed);
+    swarm.draw_tiny_logs();
+    EXPECT_EQ(swarm.run(), "") << "seed " << seed;
+    acknowledged += swarm.acknowledged();
+  }
+  EXPECT_GT(acknowledged, 10 * corvane::test::seeds(40).size());
 }
 
 }  // namespace

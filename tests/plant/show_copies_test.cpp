@@ -48,8 +48,8 @@ TEST(ABlankBox, IsSentNothingAndSaysLittleWhileOthersAreGivenTheCopies) {
   for (NodeId id = 0; id < controller; ++id) EXPECT_TRUE(model.node(id).box.value().is_answered()) << id;
 }
 
-// A swamped controller hears each answer a second late, and a copy of the show goes 8 kB at a time.
-TEST(ALargeShow, DISABLED_TakesAnEditInAFewRoundTripsWhateverItsSize) {
+// A swamped controller hears each answer a second late.
+TEST(ALargeShow, TakesAnEditInAFewRoundTripsWhateverItsSize) {
   Random random(1);
   std::string labels;
   for (int output = 0; output < 1000; ++output) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "base/time.hpp"
 
@@ -35,17 +36,30 @@ class Backoff {
 /// How long datagrams have lately waited for the controller to read them.
 class ReadingLag {
  public:
+  static constexpr Duration kLong = 100ms;
+
   void note(LocalTime arrived, LocalTime now) {
-    lag_ = std::clamp<Duration>(now - arrived, 0ns, Backoff::kSlowest);
+    lag_ = std::max<Duration>(now - arrived, 0ns);
+    if (lag_ < kLong || now - read_at_ >= kLongestQueue) long_since_ = now;
+    if (lag_ >= kLongestQueue || now - long_since_ >= kLongestQueue) swamped_at_ = now;
     read_at_ = now;
   }
 
   /// A controller that has had nothing to read for a while has caught up.
-  Duration at(LocalTime now) const { return now - read_at_ < Backoff::kFirst ? lag_ : 0ns; }
+  Duration whole(LocalTime now) const { return now - read_at_ < Backoff::kFirst ? lag_ : 0ns; }
+  Duration at(LocalTime now) const { return std::min(whole(now), Backoff::kSlowest); }
+
+  /// See ControllerApi::since_swamped().
+  Duration since_swamped(LocalTime now) const { return swamped_at_ ? now - *swamped_at_ : Duration::max(); }
 
  private:
+  /// A queue has no room for reports that are much older, and one that does not empty in this time may be full.
+  static constexpr Duration kLongestQueue = 800ms;
+
   Duration lag_{};
   LocalTime read_at_;
+  LocalTime long_since_;
+  std::optional<LocalTime> swamped_at_;
 };
 
 }  // namespace corvane::control

@@ -50,10 +50,11 @@ Controller::Controller(ControllerSettings settings, std::uint64_t entropy, Outle
       life_(Random(~entropy).next() | 1),
       is_first_(settings.is_first),
       sends_beacons_(settings.sends_beacons),
+      log_capacity_(settings.log_capacity),
       transport_(settings.uid, outlet),
       key_server_(outlet.keys(), transport_, now_(), settings.machine_switches),
       show_(with_long_compiles(std::move(settings)), transport_, key_server_, directory_),
-      role_(parts(), events_, entropy, std::bind_front(&Controller::run_long_work, this)) {
+      role_(parts(), events_, entropy, std::bind_front(&Controller::run_long_work, this), log_capacity_) {
   transport_.pace_long_messages();
   transport_.pass_over([this](Uid from, std::uint64_t digest) {
     return term() && (term()->receivers().has_status(from, digest) || term()->show().boxes().has_report(from, digest));
@@ -97,11 +98,6 @@ std::size_t Controller::mute_ahead(const Request& request, std::optional<ShowVer
 }
 
 bool Controller::has_deadline() const { return term() && term()->has_deadline(now_()); }
-
-bool Controller::is_behind() const {
-  constexpr Duration kLongLag = 100ms;
-  return router_.lag() >= kLongLag;
-}
 
 bool Controller::has_muted_ahead(const Request& request) const {
   if (!term()) return false;
@@ -199,7 +195,7 @@ std::vector<LogEntry> Controller::log(std::uint64_t after, std::size_t most) con
 }
 
 std::vector<Notice> Controller::notices(std::optional<NodeId> only) const {
-  if (!only) return statuses_.nodes(std::nullopt, now_());
+  if (!only) return statuses_.nodes(std::nullopt, read_until());
   const Member* member = show_.member_at(*only);
   if (member && member->uid == show_.own_uid()) return {beacons_.own_notice(*only)};
   return member ? statuses_.nodes(member->uid, now_()) : std::vector<Notice>{};

@@ -57,7 +57,8 @@ class Controller final : public ControllerApi {
   void run_long_work_with(LongWorkRunner runner) override { bypass_.set_runner(std::move(runner)); }
   void run_long_work(const std::function<void()>& work) const override;
   bool has_deadline() const override;
-  bool is_behind() const override;
+  bool is_behind() const override { return router_.lag() >= ReadingLag::kLong; }
+  Duration since_swamped() const override { return router_.reading().since_swamped(now_()); }
   Duration lead_of_version(Duration least) const override { return show_.plant().lead_of_version(least); }
   std::optional<Reply> reply(std::string_view id) const override;
   bool has_stored(std::string_view id) const override;
@@ -80,7 +81,7 @@ class Controller final : public ControllerApi {
   Discoveries discoveries() const override { return directory_.list(now_()); }
   std::vector<LogEntry> log(std::uint64_t after, std::size_t most) const override;
   std::vector<Notice> notices(std::optional<NodeId> only) const override;
-  std::vector<Notice> colleagues() const override { return statuses_.colleagues(now_()); }
+  std::vector<Notice> colleagues() const override { return statuses_.colleagues(read_until()); }
   void glance(NodeId device) override;
   bool order(NodeId node, Order order) override;
   void keep_memo(const std::string& name, std::optional<std::string> text) override;
@@ -97,6 +98,8 @@ class Controller final : public ControllerApi {
   template <class Work>
   auto as_long_work(const Work& work) const;
   ControllerSettings with_long_compiles(ControllerSettings settings) const;
+  /// A node is not silent for the time in which its reports have waited to be read.
+  LocalTime read_until() const { return now_() - router_.reading().whole(now_()); }
   Term* term() const { return role_.term(); }
   ControllerParts parts() {
     return {show_, transport_, key_server_, outlet_, troubles_, leaderless_mutes_, statuses_, now_};
@@ -107,6 +110,7 @@ class Controller final : public ControllerApi {
   Life life_;
   bool is_first_;
   bool sends_beacons_;
+  std::optional<RequestLog::Capacity> log_capacity_;
   ControlTransport transport_;
   KeyServer key_server_;
   SapDirectory directory_;

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "control/leader/request_log.hpp"
 #include "control/leader/sap_directory.hpp"
 #include "control/show/compiled_show.hpp"
 #include "control/show/key_server.hpp"
@@ -20,6 +21,7 @@ struct ControllerSettings {
   bool has_foreign_switches = false;  ///< which have no keys
   bool is_first = true;               ///< of its file's controllers. No other leads unasked from a store of its own
   std::vector<std::string> machine_switches{};
+  std::optional<RequestLog::Capacity> log_capacity{};  ///< in place of the usual, so that a short test can fill it
 };
 
 class ControllerShow {

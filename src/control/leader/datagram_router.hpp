@@ -21,6 +21,7 @@ class DatagramRouter {
   bool has_proved_source() const { return has_proved_source_; }
   /// How long datagrams have lately waited to be read.
   Duration lag() const { return lag_.at(now_()); }
+  const ReadingLag& reading() const { return lag_; }
 
  private:
   using Delivery = ControlTransport::Delivery;

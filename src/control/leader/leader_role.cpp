@@ -16,8 +16,13 @@ constexpr char kAwaitsCommand[] =
 }  // namespace
 
 LeaderRole::LeaderRole(const ControllerParts& parts, std::vector<Event>& events, std::uint64_t entropy,
-                       LongWorkRunner run_long_work)
-    : parts_(parts), now_(parts.now), events_(events), random_(entropy), run_long_work_(std::move(run_long_work)) {}
+                       LongWorkRunner run_long_work, std::optional<RequestLog::Capacity> log_capacity)
+    : parts_(parts),
+      now_(parts.now),
+      events_(events),
+      random_(entropy),
+      run_long_work_(std::move(run_long_work)),
+      log_capacity_(log_capacity) {}
 
 LeaderRole::~LeaderRole() = default;
 
@@ -76,6 +81,7 @@ Result<> LeaderRole::begin_term() {
       parts_.transport, parts_.key_server, parts_.outlet, parts_.troubles};
   auto term =
       std::make_unique<Term>(context, parts_.statuses, events_, store_, Random(random_.next()), now_(), run_long_work_);
+  if (log_capacity_) term->set_log_capacity(*log_capacity_);
   if (Result<> loaded = term->load(store_, now_()); !loaded) return loaded;
   term_ = std::move(term);
   trouble_.clear();

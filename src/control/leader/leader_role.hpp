@@ -33,7 +33,7 @@ struct ControllerParts {
 class LeaderRole {
  public:
   LeaderRole(const ControllerParts& parts, std::vector<Event>& events, std::uint64_t entropy,
-             LongWorkRunner run_long_work);
+             LongWorkRunner run_long_work, std::optional<RequestLog::Capacity> log_capacity);
   ~LeaderRole();
 
   struct Opening {
@@ -77,6 +77,7 @@ class LeaderRole {
   std::vector<Event>& events_;
   Random random_;
   LongWorkRunner run_long_work_;
+  std::optional<RequestLog::Capacity> log_capacity_;
 
   std::unique_ptr<Term> term_;
   std::optional<Rivals> rivals_;

@@ -32,6 +32,11 @@ class Outcomes final : public Receivers::Listener {
   std::size_t load(const Contents& store, LocalTime now);
 
   Ticket ticket() const { return ticket_; }
+  void set_capacity(RequestLog::Capacity capacity) {
+    accepted_ = {RequestLog::Kind::accepted, capacity};
+    refused_ = {RequestLog::Kind::refused, capacity};
+  }
+
   const RequestLog& log() const { return accepted_; }
   const RequestLog& refusals() const { return refused_; }
   std::vector<RequestKey> sorted_keys_in_register() const { return std::as_const(show_).applies().sorted_keys(); }

@@ -25,6 +25,8 @@ class ServedVersion {
 
   /// Whether `next` also descends from a version that is on another side of a fork than this one.
   bool would_end_fork(const StoredShow& next) const;
+  /// A descendant that may never be followed, and is no other side of a fork.
+  void note_descendant(const ShowId& version) { ancestors_.insert(version.digest); }
   /// The plant is now that of `show`.
   void follow(const StoredShow& show, bool is_founded);
   struct Former {

@@ -29,7 +29,7 @@ class StatusCache {
       if (only && node != only) continue;
       Notice& notice = notices.emplace_back(Notice{.node = node, .report = pinned.report});
       for (const Leg leg : kLegs) {
-        if (pinned.heard[leg]) notice.age[leg] = now - *pinned.heard[leg];
+        if (pinned.heard[leg]) notice.age[leg] = std::max<Duration>(now - *pinned.heard[leg], 0ns);
       }
     }
     return notices;

@@ -63,7 +63,8 @@ bool Term::has_requests() const {
   });
 }
 
-void Term::on_show_changed(bool is_from_nodes) {
+void Term::queue_version(bool is_from_nodes) {
+  owes_version_ = false;
   run_long_work_([&] {
     pending_parts_ = std::as_const(show_).applies().pending_parts();
     receivers_.follow(*show_.stored(), show_.is_founded(), is_from_nodes, now_);
@@ -72,7 +73,22 @@ void Term::on_show_changed(bool is_from_nodes) {
   });
   has_queued_version_ = true;
   outcomes_.review_all();
+}
+
+void Term::on_show_changed(bool is_from_nodes) {
+  queue_version(is_from_nodes);
   events_.emplace_back(ShowChanged{show_.id().version});
+}
+
+void Term::on_sample_postponed() {
+  owes_version_ = true;
+  receivers_.version().note_descendant(show_.id());
+  events_.emplace_back(ShowChanged{show_.id().version});
+}
+
+bool Term::is_saving_version() const {
+  return commit_began_ ? is_committing_version_ || has_queued_version_
+                       : has_queued_version_ && receivers_.has_unsaved();
 }
 
 void Term::on_outcome(RequestKey request, std::uint64_t digest, Reply reply) {
@@ -111,16 +127,20 @@ std::optional<Reply> Term::reply(std::string_view id, LocalTime now) const {
   return reply ? std::optional(completed(std::move(*reply), id)) : std::nullopt;
 }
 
-bool Term::has_deadline(LocalTime now) const {
-  return receivers_.timer().is_sending() || (now < version_due_ && show_.is_sending_version(now));
+bool Term::is_sending_version(LocalTime now) const {
+  return show_.is_timing_version() || (now < version_due_ && show_.is_sending_version(now));
 }
+
+bool Term::has_deadline(LocalTime now) const { return receivers_.timer().is_sending() || is_sending_version(now); }
 
 LocalTime Term::run(bool may_lead, bool may_have_rival, LocalTime now) {
   now_ = now;
   may_have_rival_ = may_have_rival;
+  const bool was_timing = show_.is_timing_version();
   LocalTime next = may_lead ? show_.run(now) : show_.stand_by(now);
-  if (std::exchange(is_changing_version_, show_.is_changing_version()) != show_.is_changing_version())
+  if (std::exchange(is_changing_version_, show_.is_changing_version()) != show_.is_changing_version() || was_timing)
     version_due_ = now + receivers_.plant().lead_of_version(0ns);
+  if (owes_version_ && !has_deadline(now)) queue_version(false);
   if (now < version_due_) next = std::min(next, version_due_);
   // Counting the keepers is costly in a large plant, so only a leader that may have a rival does it.
   const bool is_cut_off = may_have_rival && !(may_lead && show_.is_attached() && !show_.has_unheard_rival(now));
@@ -150,7 +170,8 @@ std::optional<Transaction> Term::begin_commit(bool even_if_empty, LocalTime now)
     receivers_.begin_save(transaction);
   };
   // A new version is in every mailbox.
-  std::exchange(has_queued_version_, false) ? run_long_work_(save_show_and_receivers) : save_show_and_receivers();
+  is_committing_version_ = std::exchange(has_queued_version_, false);
+  is_committing_version_ ? run_long_work_(save_show_and_receivers) : save_show_and_receivers();
   outcomes_.begin_save(transaction);
   memos_.begin_save(transaction);
   return transaction;

@@ -18,6 +18,9 @@ class Term final : private ShowHost {
   Term(const ShowLeader::Context& context, const NodeStatuses& statuses, std::vector<Event>& events,
        const Contents& store, Random random, LocalTime now, LongWorkRunner run_long_work);
 
+  /// Before load().
+  void set_log_capacity(RequestLog::Capacity capacity) { outcomes_.set_capacity(capacity); }
+
   /// It is an error if a later build wrote the store.
   Result<> load(const Contents& store, LocalTime now);
 
@@ -58,7 +61,13 @@ class Term final : private ShowHost {
   bool may_have_rival() const override { return may_have_rival_; }
   bool has_requests() const override;
   void on_show_changed(bool is_from_nodes) override;
+  void on_sample_postponed() override;
+  void run_long_work(const std::function<void()>& work) override { run_long_work_(work); }
+  bool is_time_stale() const override { return receivers_.timer().is_time_stale(); }
+  bool is_saving_version() const override;
   void on_outcome(RequestKey request, std::uint64_t digest, Reply reply) override;
+  void queue_version(bool is_from_nodes);
+  bool is_sending_version(LocalTime now) const;
   Reply completed(Reply reply, std::string_view id) const;
 
   std::vector<Event>& events_;
@@ -80,7 +89,9 @@ class Term final : private ShowHost {
   LocalTime version_due_;  ///< for a new version to commit, and then for it to reach the boxes
   bool is_changing_version_ = false;
   bool has_old_store_ = false;
-  bool has_queued_version_ = false;  ///< since the last commit began
+  bool has_queued_version_ = false;     ///< since the last commit began
+  bool is_committing_version_ = false;  ///< in the commit that has begun
+  bool owes_version_ = false;           ///< the mailboxes lack the running one, which is a postponement
 };
 
 }  // namespace corvane::control

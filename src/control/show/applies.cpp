@@ -111,7 +111,9 @@ bool Applies::excuses(const proto::Keeper& keeper) const {
   if (is_in(forced_off_)) return true;
   const Register& shared = context_.shared;
   return std::ranges::any_of(waiting_, [&](const auto& each) {
-    const bool is_in_hand = !shared.is_changing_version() || each.second.version == id_of(shared.latest()).version;
+    const ShowVersion version = each.second.version;
+    const bool is_in_hand = !shared.is_changing_version() || version == id_of(shared.latest()).version ||
+                            (shared.is_postponing() && has_document_of(shared.latest().version(), version));
     return is_in_hand && is_in(each.second.switched_off);
   });
 }
@@ -194,7 +196,8 @@ Verdict Applies::check_ready(const ApplyShow& apply, LocalTime now) {
   }
   if (shared.is_changing_version()) {
     // A change of keys is never forced, and must not stand in the way.
-    const bool is_by_apply = shared.latest().version().request() != shared.running().version().request();
+    const bool is_by_apply =
+        shared.latest().version().request() != shared.running().version().request() || shared.is_postponing();
     // Nor must a version that cannot commit until the fork has ended.
     const bool is_forked =
         is_merge && !shared.missing_keepers(shared.latest().version()).empty() && !context_.others.all().empty();
@@ -205,7 +208,8 @@ Verdict Applies::check_ready(const ApplyShow& apply, LocalTime now) {
     }
     shared.abandon_version();
   }
-  if (shared.is_changing_version()) return must_wait("the last change of the show is being committed; send it again");
+  if (shared.is_changing_version() || context_.timer.is_timing(id_of(shared.running())))
+    return must_wait("the last change of the show is being committed; send it again");
   for (const auto& [uid, mirror] : context_.host.mirrors()) {
     const Box* box = context_.boxes.box_of(uid);
     if (mirror.has_been_live() || !box || !box->has_place() || !box->is_in_reach(now) ||
@@ -366,7 +370,7 @@ void Applies::merge_receipts(const OtherVersion* kept) {
   }
 }
 
-void Applies::write(const Request& request, std::uint64_t digest, Proposal proposal) {
+void Applies::write(const Request& request, std::uint64_t digest, Proposal proposal, LocalTime now) {
   const ApplyShow& apply = std::get<ApplyShow>(request.action);
   proto::RegisterValue& value = context_.shared.edit();
   insists_ = false;
@@ -387,6 +391,8 @@ void Applies::write(const Request& request, std::uint64_t digest, Proposal propo
   put_receipt(value, receipt);
   add_switched_off(apply.switched_off, value);
   proposal.version.set_request(receipt.request());
+  if (const std::optional<ShowTime> time = context_.host.show_time(now); time && proposal.next.named_sample)
+    context_.timer.begin(id_of(proposal.version.id()), std::move(*proposal.next.named_sample), now, *time);
   *value.mutable_version() = std::move(proposal.version);
   note_changes();
 }
@@ -407,7 +413,7 @@ Reply Applies::submit(const Request& request, std::uint64_t digest, LocalTime no
       if (request.is_half_done) supersede_if_refused(proposal.error());
       return record(proposal.error(), digest);
     }
-    if (is_new) write(request, digest, std::move(*proposal));
+    if (is_new) write(request, digest, std::move(*proposal), now);
   }
   if (const proto::ShowReceipt* receipt = find(key, digest); receipt->version() > 0) {
     Waiting& waiting = waiting_[{key, receipt->digest()}];
@@ -506,6 +512,7 @@ std::string Applies::show_waits_for(const proto::ShowReceipt& receipt, LocalTime
     if (std::ranges::any_of(context_.boxes.all(), is_in_reach)) return "its keepers have not saved it yet";
     return "only the controller's store has it so far; it takes effect when the boxes are on";
   }
+  if (context_.shared.is_postponing()) return "its keepers have not saved its sample yet";
   if (std::string reason = context_.distributor.waits_for(now); !reason.empty()) return reason;
   if (std::string reason = context_.switches.waits_for(now); !reason.empty()) return reason;
   const bool is_of_a_later_apply = context_.show.latency_change.version > receipt.version();
@@ -600,7 +607,7 @@ void Applies::note_changes() {
   being_patched_.clear();
   forced_off_.clear();
   coming_.reset();
-  if (!shared.is_changing_version()) return;
+  if (!shared.is_changing_version() || shared.is_postponing()) return;
   Result<CompiledShow> next = context_.compiler.compile(bytes_in(shared.latest().version().document()));
   if (!next) return;
   // A receiver cannot tell whether the crew's backup source came after the file's.

@@ -11,6 +11,7 @@
 #include "control/show/apply_progress.hpp"
 #include "control/show/other_versions.hpp"
 #include "control/show/switch_server.hpp"
+#include "control/show/version_timer.hpp"
 
 namespace corvane::control {
 
@@ -30,6 +31,14 @@ class ShowHost {
 
   /// The running version has changed, or has been founded. If it `is_from_nodes`, the store lacked it.
   virtual void on_show_changed(bool is_from_nodes) = 0;
+
+  /// It differs from the last only in its sample, which the boxes must be told before any long work.
+  virtual void on_sample_postponed() = 0;
+
+  /// See ControllerApi::run_long_work(), and VersionTimer::Facts.
+  virtual void run_long_work(const std::function<void()>& work) = 0;
+  virtual bool is_time_stale() const = 0;
+  virtual bool is_saving_version() const = 0;
 
   /// A request that was `pending` here has its final outcome, or is `unavailable` because its write was lost.
   /// `reply` has no id. The key may be one that the log does not have.
@@ -52,6 +61,7 @@ class Applies {
     const OtherVersions& others;
     const Distributor& distributor;
     const SwitchServer& switches;
+    VersionTimer& timer;
   };
 
   Applies(const Context& context, Random random) : context_(context), random_(random) {}
@@ -147,7 +157,7 @@ class Applies {
   Verdict check_keepers(const proto::ShowVersion& version, bool is_merge) const;
   Result<Proposal> propose(const ApplyShow& apply, std::uint64_t random, LocalTime now) const;
   tl::expected<Proposal, Reply> judge(const Request& request, LocalTime now);
-  void write(const Request& request, std::uint64_t digest, Proposal proposal);
+  void write(const Request& request, std::uint64_t digest, Proposal proposal, LocalTime now);
   void merge_receipts(const OtherVersion* kept);
   ApplyFacts facts(LocalTime now) const;
   LocalTime first_asked(const std::string& id, LocalTime now) const;

@@ -51,6 +51,23 @@ struct Cable {
   SwitchLine line;
 };
 
+struct CompiledShow;
+
+/// All that changes in a CompiledShow when its sample is moved.
+struct Postponed {
+  Blob document;
+  std::shared_ptr<const show::Show> model;
+  media::LatencyChange latency_change;
+  std::function<NodeSettings(NodeId)> settings_of;
+};
+
+/// The sample on which the boxes are to act on a version. See VersionTimer.
+struct NamedSample {
+  media::SampleTime sample;
+  /// `running` must have its model.
+  std::function<Postponed(const CompiledShow& running, media::SampleTime from, media::SampleTime to)> postpone;
+};
+
 struct CompiledShow {
   Uid uid = 0;
   std::string name;
@@ -68,6 +85,7 @@ struct CompiledShow {
   bool is_from_elsewhere = false;
   bool reuses_a_name = false;  ///< the apply that made it gave a name to another thing than had it before
   std::shared_ptr<const show::Show> model{};  ///< only if it was read from `document`
+  std::optional<NamedSample> named_sample{};  ///< only from ShowCompiler::revise and reset
 
   /// The switch of the present show that `member` is, if any. A switch that was removed and added again has a new uid
   /// in the show, and goes on speaking under its first.
@@ -86,6 +104,13 @@ struct CompiledShow {
     plant.follow(std::move(next.plant));
     next.plant = std::move(plant);
     *this = std::move(next);
+  }
+
+  void follow(Postponed next) {
+    document = std::move(next.document);
+    model = std::move(next.model);
+    latency_change = next.latency_change;
+    settings_of = std::move(next.settings_of);
   }
 };
 

@@ -39,6 +39,11 @@ void Distributor::hear(const Box& box, bool has_progressed, LocalTime now) {
   // A report that shows no progress must not restart the back-off, or a box and the leader would never rest.
   Timer& timer = timers_[box.signer.holder];
   if (has_progressed) timer.backoff = {};
+  const std::uint64_t sent = timer.chunks.copy();
+  if (timer.copy_sent && (box.report.copy().digest() == sent || box.report.keeper().value().digest() == sent)) {
+    round_trip_ = now - *timer.copy_sent;
+    timer.copy_sent.reset();
+  }
   if (timer.backoff == 0ns || timer.due == LocalTime::never()) schedule(box.signer.holder, now);
   if (has_progressed && handover_.hear(box)) schedule_all(now);
 
@@ -75,6 +80,11 @@ bool Distributor::is_on_a_disk() const {
 
 void Distributor::hold_back(bool is_held, LocalTime now) {
   if (std::exchange(is_held_, is_held) && !is_held) schedule_all(now);
+}
+
+void Distributor::hold_settings(bool are_held, LocalTime now) {
+  are_settings_held_ = are_held;
+  if (!are_held && std::exchange(has_withheld_settings_, false)) schedule_all(now);
 }
 
 void Distributor::fetch(const std::optional<Register::Fetch>& wanted, LocalTime now) {
@@ -133,7 +143,9 @@ bool Distributor::add_version(const Box& box, proto::ShowDirective& directive) c
   if (lacks_copy && !directive.has_chunk())
     *directive.mutable_chunk() = chunk_of(copy_, report.receiving() == copy_.id().digest() ? report.received() : 0);
   const bool lacks_settings = box.runs() != published() || report.node() != box.member->uid;
-  if (lacks_settings && (is_copied_ || id_of(report.copy().version()) == published())) {
+  const bool is_due = lacks_settings && (is_copied_ || id_of(report.copy().version()) == published());
+  has_withheld_settings_ |= is_due && are_settings_held_;
+  if (is_due && !are_settings_held_) {
     NodeSettings settings = show_.settings_of(box.member->node);
     settings.show = published();
     settings.timing.withholds_vote = settings.timing.voter && !handover_.waits_for().empty();
@@ -166,18 +178,40 @@ std::optional<proto::ShowDirective> Distributor::directive_for(const Box& box) c
   return has_news ? std::optional(std::move(directive)) : std::nullopt;
 }
 
+/// The transport paces a long message, to suit the box's link.
+void Distributor::lengthen_chunk(const Box& box, proto::ShowDirective& directive, LocalTime now) {
+  const proto::Copy& copy = directive.has_accept() ? register_.written() : copy_;
+  const std::uint32_t offset = directive.chunk().offset();
+  Timer& timer = timers_[box.signer.holder];
+  if (timer.chunks.copy() != copy.id().digest()) timer.copy_sent = now;
+  const std::uint32_t size = timer.chunks.next(copy.id(), offset);
+  if (size <= directive.chunk().bytes().size()) return;
+  *directive.mutable_chunk() = chunk_of(copy, offset, size);
+  const Plant& plant = show_.plant;
+  const auto device = std::ranges::find(plant.devices, box.report.node(), &Plant::Device::uid);
+  if (device != plant.devices.end())
+    transport_.set_link_rate(box.signer.holder, plant.slowest_link_to(*device), plant.byte_time_to(*device));
+}
+
 LocalTime Distributor::send(LocalTime now) {
   const bool is_first = published().version == kFirstShowVersion;
   line_free_ = std::max(line_free_, now - std::min(lag_, is_first ? kLongestFirstBurst : 0ns));
   while (!agenda_.empty() && agenda_.begin()->first <= now && line_free_ < now + kLongestBurst) {
     const Holder holder = agenda_.begin()->second;
+    // Another directive would take the place of one that is still leaving.
+    if (const LocalTime taken_in = transport_.taken_in_by(holder, now); taken_in > now) {
+      schedule(holder, taken_in);
+      continue;
+    }
     const Box& box = *boxes_.find(holder);
     std::optional<proto::ShowDirective> directive = box.is_in_reach(now) ? directive_for(box) : std::nullopt;
     Duration& backoff = timers_[holder].backoff;
     backoff = directive ? std::clamp<Duration>(2 * backoff, kFirstRepeat, kSlowestRepeat) : 0ns;
     schedule(holder, directive ? now + lag_ + backoff : LocalTime::never());
-    if (directive)
-      line_free_ += byte_time_ * static_cast<std::int64_t>(transport_.send(holder, std::move(*directive), box.signer));
+    if (!directive) continue;
+    if (directive->has_chunk()) lengthen_chunk(box, *directive, now);
+    if (!directive->settings().empty()) settings_sent_of_ = published();
+    line_free_ += byte_time_ * static_cast<std::int64_t>(transport_.send(holder, std::move(*directive), box.signer));
   }
   return agenda_.empty() ? LocalTime::never() : std::max(agenda_.begin()->first, line_free_);
 }

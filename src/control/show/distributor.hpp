@@ -46,6 +46,13 @@ class Distributor {
   /// While it is held back, boxes are only asked for their copies.
   void hold_back(bool is_held, LocalTime now);
 
+  /// While they are held, no box is sent its settings. See VersionTimer.
+  void hold_settings(bool are_held, LocalTime now);
+  bool has_sent_settings_of(const ShowId& version) const { return settings_sent_of_ == version; }
+
+  /// How long the last box to save a copy took to get it and answer, without any wait to be read here.
+  Duration round_trip() const { return round_trip_; }
+
   /// See Backoff::note_sent().
   void set_lag(Duration lag) { lag_ = lag; }
   LocalTime send(LocalTime now);
@@ -54,12 +61,15 @@ class Distributor {
   struct Timer {
     LocalTime due = LocalTime::never();
     Duration backoff{};
+    ChunkSizer chunks;
+    std::optional<LocalTime> copy_sent;  ///< its first chunk, until the box has saved that copy
   };
 
   ShowId published() const { return id_of(copy_.id().version()); }
   bool has_enough_copies() const;
   std::optional<proto::ShowDirective> directive_for(const Box& box) const;
   bool add_version(const Box& box, proto::ShowDirective& directive) const;
+  void lengthen_chunk(const Box& box, proto::ShowDirective& directive, LocalTime now);
   void schedule(Holder box, LocalTime when);
 
   const CompiledShow& show_;
@@ -73,6 +83,9 @@ class Distributor {
   std::set<Holder> copy_holders_;
   bool is_copied_ = false;
   bool is_held_ = false;
+  bool are_settings_held_ = false;
+  mutable bool has_withheld_settings_ = false;
+  ShowId settings_sent_of_;
 
   std::optional<Register::Fetch> fetch_;
   proto::Copy fetched_;
@@ -83,6 +96,7 @@ class Distributor {
   Duration byte_time_ = Plant::kLeastByteTime;
   LocalTime line_free_;
   Duration lag_{};
+  Duration round_trip_{};
 };
 
 }  // namespace corvane::control

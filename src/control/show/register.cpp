@@ -196,11 +196,19 @@ proto::RegisterValue& Register::edit() {
   return latest_;
 }
 
+bool Register::is_postponing() const {
+  const proto::ShowVersion& next = latest_.version();
+  return is_changing_version() && has_document_of(next, id_of(running_).version) &&
+         next.document() != running_.version().document();
+}
+
 void Register::abandon_version() {
   *edit().mutable_version() = record_.running().version();
   for (proto::ShowReceipt& receipt : *latest_.mutable_receipts()) {
     if (is_open(receipt) && receipt.version() > latest_.version().id().number())
       receipt = closed(receipt, Outcome::superseded);
+    const proto::ShowReceipt* committed = find_receipt(record_.running(), receipt.request(), receipt.digest());
+    if (committed && committed->has_at()) receipt.set_at(committed->at());
   }
   begin_write();
 }

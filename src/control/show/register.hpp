@@ -68,6 +68,9 @@ class Register {
 
   bool is_changing_version() const { return id_of(latest_) != id_of(running_); }
 
+  /// Whether the version that is being committed only moves the running one's sample. See VersionTimer.
+  bool is_postponing() const;
+
   /// False if the running version was learnt from a keeper.
   bool is_own_version() const { return id_of(running_) != learnt_; }
 
@@ -98,6 +101,9 @@ class Register {
 
   /// Adds a Prepare or an Accept, if that box is a keeper and lacks one. `report` is the box's last.
   bool direct(Holder box, const proto::ShowReport& report, proto::ShowDirective& directive) const;
+
+  /// The value of the last write, of which an Accept has a chunk.
+  const proto::Copy& written() const { return written_; }
 
   /// While it is held back, direct() adds nothing.
   void hold_back(bool is_held) { choices_ += std::exchange(is_held_, is_held) != is_held ? 1 : 0; }

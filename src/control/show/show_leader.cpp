@@ -19,6 +19,7 @@ constexpr Duration kGathering = 500us;
 /// A leader that is alone begins a round for each keeper with a higher promise, and for each version that it fetches.
 constexpr int kMostRoundsAlone = 16;
 constexpr Duration kRivalsTurn = 1s;
+constexpr Duration kLeastLeadOfPostponement = 700ms;
 
 proto::RegisterRecord record_in(const Contents& store) {
   const auto found = store.find(ShowLeader::kRegisterKey);
@@ -83,7 +84,7 @@ bool is_forced_and_open(const proto::ShowReceipt& apply) { return is_open(apply)
 
 bool is_made_by_force(const proto::RegisterValue& value) {
   return std::ranges::any_of(value.receipts(), [&](const proto::ShowReceipt& it) {
-    return it.version() == id_of(value).version && is_forced_and_open(it);
+    return has_document_of(value.version(), it.version()) && is_forced_and_open(it);
   });
 }
 
@@ -114,7 +115,7 @@ ShowLeader::ShowLeader(const Context& context, Host& host, const Contents& store
       switches_(context.show, context.key_server),
       others_(context.show, boxes_, register_),
       applies_({context.show, context.compiler, context.own_uid, host, context.outlet, register_, boxes_, others_,
-                distributor_, switches_},
+                distributor_, switches_, timer_},
                Random(entropy).fork(2)),
       duplicates_(Random(entropy).fork(3)),
       duplicates_by_node_(Random(entropy).fork(4)),
@@ -137,17 +138,27 @@ void ShowLeader::serve_keys() {
 
 // ---- Following the running version
 
-void ShowLeader::index() {
+void ShowLeader::note_running_version() {
   const proto::ShowVersion& version = register_.running().version();
   StoredShow stored = is_founded() ? stored_show(version) : StoredShow{first_.uid, 0, context_.file.document};
   if (stored.document == context_.show.document) stored.model = context_.show.model;
   stored_ = std::make_shared<const StoredShow>(std::move(stored));
-  boxes_.index_members();
-  context_.key_server.set_members(context_.show, context_.own_uid, context_.has_foreign_switches);
-  context_.key_server.stop_serving();
   published_ = {};
   read_values_.clear();
   is_stirred_ = true;
+}
+
+void ShowLeader::index() {
+  note_running_version();
+  boxes_.index_members();
+  context_.key_server.set_members(context_.show, context_.own_uid, context_.has_foreign_switches);
+  context_.key_server.stop_serving();
+}
+
+void ShowLeader::follow_postponement() {
+  context_.show.follow(timer_.take_postponed());
+  note_running_version();
+  host_.on_sample_postponed();
 }
 
 void ShowLeader::follow(CompiledShow next, bool is_from_nodes) {
@@ -331,7 +342,7 @@ void ShowLeader::weigh(LocalTime now) {
 /// Commits what the leader changes by itself: the generations of keys, the senders of feeds, and the keepers of a
 /// converted version.
 void ShowLeader::maintain(LocalTime now) {
-  if (!register_.may_write() || register_.is_changing_version() || !applies_.is_attached() ||
+  if (!register_.may_write() || register_.is_changing_version() || !applies_.is_attached() || timer_.is_running() ||
       !why_no_requests(now).empty())
     return;
   const proto::ShowVersion& running = register_.running().version();
@@ -344,9 +355,8 @@ void ShowLeader::maintain(LocalTime now) {
       running.keepers_size() == std::ranges::count_if(context_.show.members, keeps))
     return;
 
-  proto::ShowVersion next = child_of(running, running.id().number() + 1, context_.show.document, random_.next());
+  proto::ShowVersion next = own_version(context_.show.document);
   set_keepers(next, context_.show);
-  next.set_unedited_for(running.unedited_for() + 1);
   if (has_abandoned) next.add_ancestors(abandoned.digest);
   if (senders) *next.mutable_feed_senders() = list_of(*senders);
   if (keys) {
@@ -355,6 +365,51 @@ void ShowLeader::maintain(LocalTime now) {
     next.set_oldest_key_generation(keys->oldest_accepted);
   }
   *register_.edit().mutable_version() = std::move(next);
+}
+
+proto::ShowVersion ShowLeader::own_version(Bytes document) {
+  const proto::ShowVersion& running = register_.running().version();
+  proto::ShowVersion next = child_of(running, running.id().number() + 1, document, random_.next());
+  next.set_unedited_for(running.unedited_for() + 1);
+  return next;
+}
+
+/// Lets the settings of a version go only while its sample is far enough ahead.
+LocalTime ShowLeader::time_version(LocalTime now) {
+  const ShowId latest = id_of(register_.latest());
+  const bool is_running = timer_.is_timing(id());
+  const bool is_committing = timer_.has_written(latest);
+  const bool is_out = distributor_.has_sent_settings_of(id());
+  if (!(timer_.is_timing(latest) || is_committing) || (is_running && is_out)) timer_.end();
+  if (timer_.is_timing(latest) && is_running && distributor_.waits_for(now).empty()) timer_.end();
+  if (!timer_.is_timing(id())) {
+    distributor_.hold_settings(false, now);
+    return LocalTime::never();
+  }
+  const VersionTimer::Facts facts{
+      .now = now,
+      .time = host_.show_time(now),
+      .boxes = boxes_.all().size(),
+      .lead = context_.show.plant.lead_of_version(kLeastLeadOfPostponement),
+      .round_trip = distributor_.round_trip(),
+      .can_commit = register_.may_write() && register_.missing_keepers(register_.latest().version()).empty(),
+      .is_committing = is_committing,
+      .is_time_stale = host_.is_time_stale(),
+      .is_saving = host_.is_saving_version()};
+  const VersionTimer::Step step = timer_.next_step(facts);
+  if (step == VersionTimer::Step::postpone) postpone(whole_millisecond_after(facts.time.value() + facts.lead));
+  distributor_.hold_settings(step != VersionTimer::Step::send, now);
+  return facts.is_time_stale ? now : LocalTime::never();
+}
+
+void ShowLeader::postpone(media::SampleTime to) {
+  proto::RegisterValue& value = register_.edit();
+  host_.run_long_work([&] { *value.mutable_version() = own_version(timer_.postpone(context_.show, to).document); });
+  timer_.note_written(id_of(value));
+  for (proto::ShowReceipt& receipt : *value.mutable_receipts()) {
+    if (receipt.version() == timer_.apply() && receipt.has_at()) receipt.set_at(to.n);
+  }
+  register_.update();
 }
 
 // ---- The boxes' reports
@@ -450,6 +505,7 @@ void ShowLeader::survey(LocalTime now) {
 
 LocalTime ShowLeader::stand_by(LocalTime now) {
   now_ = now;
+  timer_.end();
   register_.save_edits();
   if (now < review_at_) return review_at_;
   survey(now);
@@ -501,9 +557,9 @@ LocalTime ShowLeader::run(LocalTime now) {
   now_ = now;
   if (std::exchange(is_stirred_, false) || now >= review_at_) review(now);
   pace_rounds(now);
+  LocalTime next = std::min(review_at_, time_version(now));
   if (std::exchange(sent_revision_, register_.revision()) != register_.revision()) distributor_.schedule_all(now);
 
-  LocalTime next = review_at_;
   if (is_founded() && saved_ == id()) {
     // The copies are made again when an apply ends, so that they tell its outcome.
     if (std::exchange(published_, id()) != id() || std::exchange(has_closed_an_apply_, false)) {
@@ -534,6 +590,7 @@ void ShowLeader::end_save(LocalTime now) {
   is_stirred_ = true;
   has_closed_an_apply_ |= open_applies() < open_before;
   if (!is_founded() || id_of(register_.running()) == id()) return;
+  if (timer_.has_written(id_of(register_.running()))) return follow_postponement();
   Result<CompiledShow> next = applies_.take_compiled(register_.running().version());
   if (next) follow(std::move(*next), !register_.is_own_version());
 }

@@ -67,6 +67,8 @@ class ShowLeader {
   bool is_changing_version() const { return register_.is_changing_version(); }
   /// To its keepers, or then to a box that is in reach.
   bool is_sending_version(LocalTime now) const { return is_changing_version() || !distributor_.waits_for(now).empty(); }
+  /// Whether no box has yet been told the sample that the running version names.
+  bool is_timing_version() const { return timer_.is_timing(id()); }
   bool is_founded() const { return register_.is_founded(); }
   /// Whether neither the store nor any box that has been heard has a show, other than the one that the file founds.
   bool is_first_night() const { return others_.all().empty() && (!is_founded() || id() == first_); }
@@ -130,8 +132,13 @@ class ShowLeader {
   bool needs_consent(const proto::ShowVersion& version, LocalTime now) const;
   void weigh(LocalTime now);
   void maintain(LocalTime now);
+  proto::ShowVersion own_version(Bytes document);
+  LocalTime time_version(LocalTime now);
+  void postpone(media::SampleTime to);
   void start_from(proto::RegisterValue value, bool is_from_nodes);
   void follow(CompiledShow next, bool is_from_nodes);
+  void follow_postponement();
+  void note_running_version();
   void index();
   void serve_keys();
 
@@ -145,6 +152,7 @@ class ShowLeader {
   Distributor distributor_;
   SwitchServer switches_;
   OtherVersions others_;
+  VersionTimer timer_;
   Applies applies_;
   DuplicateDetector duplicates_;  ///< by the name on the box
   DuplicateDetector duplicates_by_node_;

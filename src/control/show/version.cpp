@@ -14,7 +14,7 @@ namespace {
 constexpr int kMostAncestors = 4096;
 /// Of applies, and as many again of refusals.
 constexpr int kMostReceipts = 1024;
-constexpr std::size_t kLargestChunk = 8000;
+constexpr std::uint32_t kLongestChunk = 1 << 20;
 
 void trim_ancestors(proto::ShowVersion& version) {
   auto& ancestors = *version.mutable_ancestors();
@@ -129,18 +129,30 @@ std::optional<proto::RegisterValue> decrypt_copy(Bytes copy, const Keyring& keys
   return std::nullopt;
 }
 
-proto::Copy chunk_of(const proto::Copy& copy, std::uint32_t offset) {
+proto::Copy chunk_of(const proto::Copy& copy, std::uint32_t offset, std::uint32_t size) {
   proto::Copy chunk;
   *chunk.mutable_id() = copy.id();
   chunk.set_offset(offset);
-  if (offset < copy.bytes().size()) chunk.set_bytes(copy.bytes().substr(offset, kLargestChunk));
+  if (offset < copy.bytes().size()) chunk.set_bytes(copy.bytes().substr(offset, size));
   return chunk;
+}
+
+std::uint32_t ChunkSizer::next(const proto::CopyId& copy, std::uint32_t offset) {
+  const bool is_new = std::exchange(copy_, copy.digest()) != copy.digest();
+  const bool is_repeat = !is_new && offset <= offset_;
+  if (!is_repeat) {
+    size_ = is_new ? std::min(copy.size(), kLongestChunk) : offset - offset_ < size_ ? size_ / 2 : size_;
+    offset_ = offset;
+  }
+  return std::min(is_repeat ? kShortChunk : std::max(size_, kShortChunk), copy.size() - std::min(offset, copy.size()));
 }
 
 bool assemble(proto::Copy& incoming, const proto::Copy& chunk) {
   if (incoming.id().digest() != chunk.id().digest()) incoming.clear_bytes();
   *incoming.mutable_id() = chunk.id();
-  if (chunk.offset() == incoming.bytes().size()) incoming.mutable_bytes()->append(chunk.bytes());
+  const std::size_t held = incoming.bytes().size();
+  if (chunk.offset() <= held && held - chunk.offset() < chunk.bytes().size())
+    incoming.mutable_bytes()->append(chunk.bytes(), held - chunk.offset());
   if (incoming.bytes().size() < chunk.id().size()) return false;
   if (digest_of(bytes_in(incoming.bytes())) == chunk.id().digest()) return true;
   incoming.clear_bytes();

@@ -54,8 +54,23 @@ proto::Copy encrypt_copy(const proto::RegisterValue& value, const Keyring& keys)
 std::optional<proto::RegisterValue> decrypt_copy(Bytes copy, const Keyring& keys,
                                                  const std::function<Blob(Bytes)>& read_old = {});
 
-/// So as to fill no queue, a copy travels in chunks, each sent when the last has been answered.
-proto::Copy chunk_of(const proto::Copy& copy, std::uint32_t offset);
+/// A copy travels in chunks, each sent when the last has been answered. One of this size fills no queue.
+inline constexpr std::uint32_t kShortChunk = 8000;
+proto::Copy chunk_of(const proto::Copy& copy, std::uint32_t offset, std::uint32_t size = kShortChunk);
+
+/// Sizes the chunks that a leader sends to one box, so that a copy takes one round trip if nothing is lost.
+/// A chunk that lacks a piece is lost whole. So a repeat is short, and a chunk that did not arrive halves the next.
+class ChunkSizer {
+ public:
+  std::uint32_t next(const proto::CopyId& copy, std::uint32_t offset);
+  /// The digest of the copy that it was last asked about.
+  std::uint64_t copy() const { return copy_; }
+
+ private:
+  std::uint64_t copy_ = 0;
+  std::uint32_t offset_ = 0;  ///< of the last chunk that was not a repeat
+  std::uint32_t size_ = 0;
+};
 
 /// Adds `chunk` to `incoming`, which starts again if it is of another copy. True if the copy is now whole and sound.
 bool assemble(proto::Copy& incoming, const proto::Copy& chunk);
