@@ -1335,6 +1335,7 @@ components:
         output: *ordinal
         stream: *maybe
         first_packet: { type: integer }
+        goes_on: { type: boolean, description: "Only in the show log. The rest of this outage comes in one later entry" }
         last_packet: { type: integer, description: "Only if several gaps are told as one. The `packets` lie between the first and this" }
         packets: *count
         cause: { enum: [lost, late, overrun, muted, wrong-stream, realigned, waiting, no-table] }

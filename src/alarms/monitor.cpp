@@ -59,6 +59,15 @@ Alarm deafness(const show::Show& show, NodeId home, const Survey& survey) {
           {home}};
 }
 
+Alarm overload() {
+  return {"behind",
+          Cause::store,
+          Severity::warning,
+          "The controller cannot keep up with the plant's reports",
+          "The show may be playing, but it cannot be seen, and changes are slow.",
+          "Let its edits finish. If this lasts, give it a faster or quieter machine."};
+}
+
 }  // namespace
 
 Monitor::Monitor(const show::Show& show, NodeId home)
@@ -74,9 +83,14 @@ std::vector<Change> Monitor::observe(const Survey& survey, Duration now) {
   // Silence means nothing until every node has had its chance to speak, also after this controller was itself held up.
   if (!survey.leadership.leading || now - assessment_.at > Hearsay::kSilent) listening_since_.reset();
   if (!listening_since_ && survey.leadership.leading) listening_since_ = now;
+  const bool is_swamped = listening_since_ && survey.may_have_missed_reports();
+  if (is_swamped) listening_since_ = std::max(*listening_since_, now - survey.since_swamped);
+  swamped_since_ = is_swamped ? std::optional(swamped_since_.value_or(now)) : std::nullopt;
   assessment_.at = now;
 
   std::vector<Change> changes;
+  if (swamped_since_ && now - *swamped_since_ > Hearsay::kSilent)
+    assessment_ = {.at = now, .verdict = assessment_.verdict, .alarms = board_.post({overload()}, now, changes, true)};
   const bool ready = listening_since_ && now - *listening_since_ >= Hearsay::kSilent;
   if (listening_since_ && !ready) tracer_.listen(survey);
   const Verdict verdict = ready ? assess(survey, Hearsay(survey, show_.nodes.size()), now, changes) : Verdict::unknown;

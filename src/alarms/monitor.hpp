@@ -53,6 +53,7 @@ class Monitor {
   std::vector<Duration> broken_at_;  ///< by link: when it last was
   std::map<LinkId, Duration> broken_since_;
   std::optional<Duration> listening_since_;
+  std::optional<Duration> swamped_since_;
   std::optional<NodeId> last_grandmaster_;
   Duration unprotected_at_ = -1h;
   Duration failing_at_ = -1h;

@@ -25,13 +25,18 @@ struct Survey {
   control::KeyProgress keys{};
   std::vector<std::string> unheard_keepers{};
   bool is_on_trunks = false;
+  Duration since_swamped = Duration::max();
   std::vector<FailedActivation> failed_activations{};  ///< of() leaves these to the NMOS node
   bool may_lack_activations = false;                   ///< likewise: another store had what clients scheduled
 
   static Survey of(const control::ControllerApi& desk) {
-    return {desk.leadership(), desk.show_time(), desk.devices(),         desk.notices(std::nullopt), desk.colleagues(),
-            desk.troubles(),   desk.keys(),      desk.unheard_keepers(), desk.is_on_trunks()};
+    return {desk.leadership(),   desk.show_time(),    desk.devices(), desk.notices(std::nullopt),
+            desk.colleagues(),   desk.troubles(),     desk.keys(),    desk.unheard_keepers(),
+            desk.is_on_trunks(), desk.since_swamped()};
   }
+
+  /// Whether a node may seem silent only because the controller has lost its reports.
+  bool may_have_missed_reports() const;
 };
 
 /// A survey's status reports by node, and how far each can still be believed.
@@ -75,5 +80,7 @@ class Hearsay {
   std::span<const control::Notice> colleagues_;
   bool is_on_trunks_;
 };
+
+inline bool Survey::may_have_missed_reports() const { return since_swamped < Hearsay::kSilent; }
 
 }  // namespace corvane::alarms

@@ -1,5 +1,7 @@
 #include "alarms/unfinished_gaps.hpp"
 
+#include "alarms/monitor.hpp"
+
 namespace corvane::alarms {
 namespace {
 
@@ -9,6 +11,7 @@ constexpr Duration kBetweenPieces = 400ms;
 constexpr Duration kBetweenOutputsPieces = 2s;
 /// By then the controller has passed on the pieces that the last status showed as open.
 constexpr Duration kLastPiecesCome = 700ms;
+constexpr Duration kLongestDelay = 300ms;
 
 }  // namespace
 
@@ -26,7 +29,10 @@ UnfinishedGaps::Found UnfinishedGaps::hear(const control::DeviceIncident& news, 
 
 UnfinishedGaps::Found UnfinishedGaps::observe(const Survey& survey, std::size_t nodes, Duration now) {
   Found found;
-  if (receivers_.empty()) return found;
+  // A controller that has been held up may have the last reports in its queue, or have lost them there.
+  const bool was_held_up = now - std::exchange(observed_, now) > survey_interval(nodes) + kLongestDelay;
+  const bool is_first_since = !std::exchange(was_held_up_, was_held_up) && was_held_up;
+  if (receivers_.empty() || is_first_since || survey.may_have_missed_reports()) return found;
   const Hearsay hearsay(survey, nodes);
   for (const control::ListedDevice& device : survey.devices) {
     const auto receiver = receivers_.find(device.node);

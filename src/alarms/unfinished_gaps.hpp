@@ -32,6 +32,8 @@ class UnfinishedGaps {
   void give_up(NodeId node, Found& found);
 
   std::map<NodeId, Receiver> receivers_;
+  Duration observed_{};
+  bool was_held_up_ = false;  ///< before the last survey
 };
 
 }  // namespace corvane::alarms

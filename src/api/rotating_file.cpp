@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <fstream>
 
 namespace corvane::api {
@@ -9,6 +10,11 @@ namespace {
 
 constexpr off_t kFileBytes = 8 << 20;
 constexpr int kOlderFiles = 7;
+
+std::size_t lines_in(const std::filesystem::path& file) {
+  std::ifstream text(file);
+  return std::count(std::istreambuf_iterator<char>(text), {}, '\n');
+}
 
 }  // namespace
 
@@ -48,9 +54,11 @@ Result<> RotatingFile::rotate() {
   // Only the files before the first free name move, so a rotation that is tried again pushes no more of them out.
   int age = 0;
   while (age < kOlderFiles && access(of_age(age).c_str(), F_OK) == 0) ++age;
+  std::size_t oldest_lines = age == kOlderFiles ? lines_in(of_age(age)) : 0;
   for (; age > 0; --age) {
     const std::filesystem::path newer = of_age(age - 1);
     if (std::rename(newer.c_str(), of_age(age).c_str()) != 0) return refused("rename " + newer.string());
+    pushed_out_ += std::exchange(oldest_lines, 0);
   }
   return reopen();
 }

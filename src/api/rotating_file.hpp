@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "os/descriptor.hpp"
@@ -16,6 +17,9 @@ class RotatingFile {
   /// A line that fails leaves nothing in the file, so it may be tried again.
   Result<> append(const std::string& line);
 
+  /// How many lines have gone with the oldest files since the last call.
+  std::size_t take_pushed_out() { return std::exchange(pushed_out_, 0); }
+
   /// All that an append may have changed: the file, what it was until a rotation, and their folder.
   std::vector<std::filesystem::path> paths() const;
 
@@ -27,6 +31,7 @@ class RotatingFile {
   off_t size() const;
 
   std::filesystem::path path_;
+  std::size_t pushed_out_ = 0;
   Descriptor file_;  ///< closed after a failure, since the folder may be replaced before the next try
 };
 

@@ -141,12 +141,25 @@ void ShowLog::note_alarm(const Json& entry) {
   if (entry["kind"] == "cleared") open_alarms_.erase(key);
 }
 
-void ShowLog::add(Json entry) {
+ShowLog::~ShowLog() { write(outages_.take_all()); }
+
+void ShowLog::add(Json entry, Duration now) {
   if (!note_if_new(entry)) return;
   note_alarm(entry);
-  std::string line = text_of(entry);
-  writer_->add(line);
-  remember(std::move(line));
+  write(outages_.add(std::move(entry), now));
+}
+
+void ShowLog::end_outages(Duration now) { write(outages_.take_ended(now)); }
+
+/// The ends of a whole plant's outages come at once, and must not count as that many lines behind a stalled disk.
+void ShowLog::write(const std::vector<Json>& entries) {
+  std::string lines;
+  for (const Json& entry : entries) {
+    std::string line = text_of(entry);
+    lines.append(lines.empty() ? "" : "\n").append(line);
+    remember(std::move(line));
+  }
+  if (!lines.empty()) writer_->add(std::move(lines));
 }
 
 void ShowLog::remember(std::string line) {
@@ -180,7 +193,7 @@ void serve_show_log(Service& service, ShowLog opened) {
     const TimeZone zone = service.poller.time_zone();
     const ShowTime by_this_machine = ShowTime{} + std::chrono::system_clock::now().time_since_epoch() + zone.utc_offset;
     entry["local_time"] = zone.format(time.value_or(by_this_machine));
-    log->add(entry);
+    log->add(std::move(entry), StatusPoller::now());
   };
   const auto write = [&service](const auto& news) {
     if (const Json details = entry_of(service, news); !details.is_null()) service.add_to_show_log(details);
@@ -191,7 +204,8 @@ void serve_show_log(Service& service, ShowLog opened) {
       log_unknown_ends(service, unfinished->hear(*news, StatusPoller::now()));
     write(event);
   });
-  service.poller.on_survey = [&service, unfinished](const alarms::Survey& survey) {
+  service.poller.on_survey = [&service, log, unfinished](const alarms::Survey& survey) {
+    if (!survey.may_have_missed_reports()) log->end_outages(StatusPoller::now());
     log_unknown_ends(service, unfinished->observe(survey, service.show.nodes.size(), StatusPoller::now()));
   };
   service.poller.subscribe(write);

@@ -9,6 +9,7 @@
 #include <unordered_map>
 
 #include "api/json.hpp"
+#include "api/outage_joiner.hpp"
 #include "api/show_log_writer.hpp"
 #include "base/result.hpp"
 
@@ -23,8 +24,13 @@ class ShowLog {
   /// Carries on from what `file` holds.
   static Result<ShowLog> open(const std::filesystem::path& file);
 
-  /// Leaves out what the recent entries have of a gap already.
-  void add(Json entry);
+  ShowLog(ShowLog&&) = default;
+  ShowLog& operator=(ShowLog&&) = delete;
+  ~ShowLog();
+
+  /// Leaves out what the recent entries have of a gap already, and holds back the rest of a long outage.
+  void add(Json entry, Duration now = {});
+  void end_outages(Duration now);
 
   /// Oldest first.
   const std::deque<std::string>& recent() const { return recent_; }
@@ -36,11 +42,15 @@ class ShowLog {
   const std::map<std::string, Json>& open_alarms() const { return open_alarms_; }
 
  private:
+  ShowLog() = default;
+
+  void write(const std::vector<Json>& entries);
   void note_alarm(const Json& entry);
   bool note_if_new(Json& entry);
   void remember(std::string line);
 
   std::shared_ptr<ShowLogWriter> writer_;
+  OutageJoiner outages_;
   std::deque<std::string> recent_;
   std::deque<std::string> earlier_;  ///< the controller's own entries before those
   /// The packets of each recent gap, by its device, time, output and first packet.

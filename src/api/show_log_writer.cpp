@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 namespace corvane::api {
 namespace {
 
@@ -20,8 +22,8 @@ ShowLogWriter::ShowLogWriter(RotatingFile file)
 void ShowLogWriter::add(std::string line) {
   const std::scoped_lock lock(mutex_);
   if (waiting_.size() == kMostWaiting) {
+    dropped_ += 1 + std::ranges::count(waiting_.front(), '\n');
     waiting_.pop_front();
-    ++dropped_;
   }
   waiting_.push_back(std::move(line));
   changed_.notify_one();
@@ -37,6 +39,8 @@ void ShowLogWriter::run(const std::stop_token& stop) {
     lock.unlock();
     if (dropped > 0 && !write(loss_of(dropped), stop)) return;
     if (!write(lines, stop)) return;
+    const std::size_t pushed_out = file_.take_pushed_out();
+    if (pushed_out > 0 && !write(loss_of(pushed_out), stop)) return;
     syncer_.add(file_.paths());
     if (const std::optional<Error> error = syncer_.take_error()) spdlog::warn("{}", error->message);
     lock.lock();

@@ -13,6 +13,7 @@
 #include <fstream>
 #include <future>
 #include <optional>
+#include <set>
 #include <thread>
 
 #include "worlds/scratch.hpp"
@@ -152,6 +153,61 @@ TEST(ShowLog, KeepsEightFilesInOrder) {
     std::string line;
     std::getline(std::ifstream(age == 0 ? file : folder.path() / fmt::format("show.{}.jsonl", age)), line);
     EXPECT_EQ(line, text_of({{"n", 9 - age}}));
+  }
+}
+
+TEST(ShowLog, SaysHowManyEntriesWentWithItsOldestFile) {
+  const evidence::Scratch folder;
+  const std::filesystem::path file = folder.path() / "show.jsonl";
+  for (int n = 0; n < 9; ++n) {
+    if (n > 0) std::filesystem::resize_file(file, 8 << 20);
+    ShowLog::open(file)->add({{"n", n}});
+  }
+  const Json entries = ShowLog::open(file)->latest(9, 9);
+  ASSERT_EQ(entries.size(), 2);
+  EXPECT_EQ(entries[1]["kind"], "entries-lost");
+  EXPECT_EQ(entries[1]["count"], 2) << "its entry, and the zeros that filled it";
+}
+
+/// Each 200 ms, `packets` of the 200 are missed.
+void add_pieces(ShowLog& log, Duration length, int packets) {
+  for (Duration now = 0s; now < length; now += 200ms) {
+    log.add({{"device", "amp"}, {"kind", "gap"}, {"output", 1}, {"first_packet", now / 1ms}, {"packets", packets}},
+            now);
+    log.end_outages(now);
+  }
+}
+
+TEST(ShowLog, ASteadyFaultTakesTheSameRoomHoweverLongItLastsAndEveryPacketIsCounted) {
+  for (const int packets : {200, 3}) {
+    std::set<std::size_t> sizes;
+    for (const Duration length : {100s, 1000s}) {
+      const evidence::Scratch folder;
+      ShowLog log = ShowLog::open(folder.path() / "log").value();
+      add_pieces(log, length, packets);
+      EXPECT_EQ(log.latest(1, 1)[0]["goes_on"], true);
+      log.end_outages(length + 2s);
+      const Json entries = log.latest(5000, 5000);
+      std::int64_t missed = 0;
+      for (const Json& entry : entries) missed += entry["packets"].get<std::int64_t>();
+      EXPECT_EQ(missed, length / 200ms * packets);
+      EXPECT_EQ(entries.back().value("last_packet", 0), packets == 200 ? 0 : length / 1ms - 198);
+      sizes.insert(entries.size());
+    }
+    EXPECT_EQ(sizes.size(), 1);
+  }
+}
+
+TEST(ShowLog, WritesTheRestOfAnOutageAsItClosesAndBeforeItsDeviceIsLost) {
+  for (const bool is_lost : {false, true}) {
+    const evidence::Scratch folder;
+    {
+      ShowLog log = ShowLog::open(folder.path() / "log").value();
+      add_pieces(log, 20s, 200);
+      if (is_lost) log.add({{"device", "amp"}, {"kind", "gap-end-unknown"}}, 20s);
+    }
+    const Json rest = ShowLog::open(folder.path() / "log")->latest(is_lost ? 2 : 1, 9)[0];
+    EXPECT_EQ(rest["first_packet"].get<int>() + rest["packets"].get<int>(), 20'000);
   }
 }
 
