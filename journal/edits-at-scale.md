@@ -60,3 +60,8 @@ We also put off running a new version on each receiver's outlook until the next 
 - Between two chances to send a mute, the controller's thread does up to 16,000 instructions for each device, as it follows a version or saves a scene. A mute of every rack costs 100,000 for each.
 - Most of a backup's time is its check, which plans a restore of the file.
 - A version's size grows with the show's history, up to 4,096 ancestors and 2,048 outcomes.
+
+## Leads ruled out
+
+- **The controller's memory seemed to grow by 4 KiB an edit.** It is the log of requests, which keeps 10,000 with their records for the store, and then their bare outcomes.
+  On real processes, with 600 edits a second: 52 MiB after 3,000 edits, 67 after 12,000, 71.2 after 18,000 and 72.1 after 71,000. The last 17 bytes an edit fit the 200,000 outcomes of 16 bytes. The run that raised it had made too few edits to fill the log.

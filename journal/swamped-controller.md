@@ -44,3 +44,15 @@ On a quiet machine, a crowd now has its settings 5 s after the controller's star
 Each copy is some dozens of pieces, each piece waits for its answer, and the extra work puts the controller a second behind. Meanwhile reports are lost, and `status` is stale or blames zones.
 
 The cures are a window of pieces, labels outside the versions, and above all fewer reports: a large plant's boxes could say in one message a second what now takes four.
+
+## Later: a copy in one round trip
+
+A copy now goes [in one chunk](bugs/bug-a-copy-of-the-show-took-dozens-of-round-trips.md), and a controller that is behind [blames no node](bugs/bug-a-swamped-controller-blamed-the-zones.md).
+With `bench/crowd` and the controller on 8 shared cores, at a load of 70 to 100 on 32, one run of each:
+
+| | Before | After |
+|---|---|---|
+| Two labels, until acknowledged | still pending after 47 s, both | 13.8 and 10.5 s |
+| False `node-lost` alarms | one, for most of the run | none. Unknown, with `store behind` |
+
+What is left is the work: each version is planned and queued for 5,600 receivers, and each of them answers.
