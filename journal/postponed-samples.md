@@ -27,6 +27,8 @@ That the existing pause in other work would cover the postponement. It ran from 
 
 We also left the sample out of a `pending` reply until it was final. The checker reads it there, and so may a client, so it is named as before.
 
+The round trip was at first taken from copies too. Those leave amid the long work, so it could seem to be seconds. That is the likely cause of one late run at a load of 250 on 32 cores, whose logs were not kept. Only a keeper's write is timed now, and no test tells the two apart.
+
 ## What it costs
 
 [The figures](../docs/lab/scale.md#large-edits) show `record stop` taking 1.3 s longer than a label at ten sites, even on a quiet host. That is probably one postponement, whose version is queued for every receiver again before the reply.

@@ -39,8 +39,7 @@ void Distributor::hear(const Box& box, bool has_progressed, LocalTime now) {
   // A report that shows no progress must not restart the back-off, or a box and the leader would never rest.
   Timer& timer = timers_[box.signer.holder];
   if (has_progressed) timer.backoff = {};
-  const std::uint64_t sent = timer.chunks.copy();
-  if (timer.copy_sent && (box.report.copy().digest() == sent || box.report.keeper().value().digest() == sent)) {
+  if (timer.copy_sent && box.report.keeper().value().digest() == timer.chunks.copy()) {
     round_trip_ = now - *timer.copy_sent;
     timer.copy_sent.reset();
   }
@@ -183,7 +182,9 @@ void Distributor::lengthen_chunk(const Box& box, proto::ShowDirective& directive
   const proto::Copy& copy = directive.has_accept() ? register_.written() : copy_;
   const std::uint32_t offset = directive.chunk().offset();
   Timer& timer = timers_[box.signer.holder];
-  if (timer.chunks.copy() != copy.id().digest()) timer.copy_sent = now;
+  // Only a write is timed. A published copy leaves amid long work, in turns whose time is stale.
+  if (timer.chunks.copy() != copy.id().digest())
+    timer.copy_sent = directive.has_accept() ? std::optional(now) : std::nullopt;
   const std::uint32_t size = timer.chunks.next(copy.id(), offset);
   if (size <= directive.chunk().bytes().size()) return;
   *directive.mutable_chunk() = chunk_of(copy, offset, size);

@@ -50,7 +50,7 @@ class Distributor {
   void hold_settings(bool are_held, LocalTime now);
   bool has_sent_settings_of(const ShowId& version) const { return settings_sent_of_ == version; }
 
-  /// How long the last box to save a copy took to get it and answer, without any wait to be read here.
+  /// How long the last keeper to save a write took to get it and answer, without any wait to be read here.
   Duration round_trip() const { return round_trip_; }
 
   /// See Backoff::note_sent().
