@@ -77,12 +77,13 @@ struct Alarm {
 /// Protected is `protected_`. Until a controller has listened for long enough, and in a standby, it is unknown.
 enum class Verdict : std::uint8_t { unknown, protected_, unprotected, failing };
 
-/// Each route is in exactly one.
+/// Each route is in exactly one of the first four.
 struct RouteCensus {
   std::uint32_t protected_ = 0;
   std::uint32_t unprotected = 0;
   std::uint32_t failing = 0;
   std::uint32_t pending = 0;
+  std::uint32_t unseen = 0;  ///< of the failing: those that may well be playing
 };
 
 struct Assessment {

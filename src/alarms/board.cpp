@@ -43,6 +43,13 @@ Duration Board::patience_for(const Alarm& finding, const Breaks& breaks) {
   return is_break(finding) ? kWitnessesAgree : kCauseShows;
 }
 
+void Board::end(const std::string& key, std::vector<Change>& changes) {
+  auto ended = entries_.extract(key);
+  if (!ended || !ended.mapped().shown) return;
+  ended.mapped().alarm.gone = ended.mapped().found;
+  changes.emplace_back(Cleared{ended.mapped().alarm});
+}
+
 std::vector<Alarm> Board::post(std::vector<Alarm> findings, Duration now, std::vector<Change>& changes, bool is_blind) {
   Breaks breaks;
   const auto note = [&](const Entry& entry) {
@@ -58,6 +65,12 @@ std::vector<Alarm> Board::post(std::vector<Alarm> findings, Duration now, std::v
     entry.found = now;
     entry.alarm.gone.reset();
     if (entry.shown && finding.severity < entry.alarm.severity && now - entry.this_bad < kBetterMustLast) continue;
+    // A known break on one network is not blamed for a new failure before that failure's own cause can have shown.
+    if (entry.shown && is_break(finding) && finding.network && finding.severity == Severity::failing &&
+        entry.alarm.severity != Severity::failing) {
+      entry.worse_since = entry.worse_since.value_or(now);
+      if (now - *entry.worse_since < kCauseShows) continue;
+    }
 
     const bool news =
         entry.shown ? finding.severity > entry.alarm.severity : now - finding.raised >= patience_for(finding, breaks);

@@ -40,12 +40,16 @@ class Board {
   std::vector<Alarm> post(std::vector<Alarm> findings, Duration now, std::vector<Change>& changes,
                           bool is_blind = false);
 
+  /// For an alarm whose end is already known to have lasted.
+  void end(const std::string& key, std::vector<Change>& changes);
+
  private:
   struct Entry {
     Alarm alarm;
     bool shown = false;
-    Duration found{};     ///< when it was last among the findings
-    Duration this_bad{};  ///< and as severe as it is shown
+    Duration found{};                       ///< when it was last among the findings
+    Duration this_bad{};                    ///< and as severe as it is shown
+    std::optional<Duration> worse_since{};  ///< than it is shown
   };
 
   /// The shown breaks, by each of their links.

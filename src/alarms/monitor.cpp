@@ -25,6 +25,7 @@ RouteCensus census_of(std::span<const Trace> traces) {
   for (const Trace& trace : traces) {
     if (trace.is_failing()) {
       ++census.failing;
+      if (trace.may_play_unseen()) ++census.unseen;
     } else if (trace.is_unprotected()) {
       ++census.unprotected;
     } else if (!trace.is_outgoing) {
@@ -36,6 +37,12 @@ RouteCensus census_of(std::span<const Trace> traces) {
 
 bool has_trouble(const Survey& survey, control::Trouble::Kind kind) {
   return std::ranges::count(survey.troubles, kind, &control::Trouble::kind) > 0;
+}
+
+bool hears_nobody(const show::Show& show, const Survey& survey, const Hearsay& hearsay) {
+  return std::ranges::all_of(survey.notices, [&](const control::Notice& it) {
+    return it.node >= show.nodes.size() || hearsay.is_quiet(it.node);
+  });
 }
 
 const char* advice_on_deafness(const Survey& survey) {
@@ -80,7 +87,11 @@ void Monitor::follow_show(NodeId home) {
 }
 
 std::vector<Change> Monitor::observe(const Survey& survey, Duration now) {
-  // Silence means nothing until every node has had its chance to speak, also after this controller was itself held up.
+  // Silence means nothing until every node has had its chance to speak, also after this controller was itself held up
+  // or cut off.
+  const Hearsay hearsay(survey, show_.nodes.size());
+  const bool hears_again = is_deaf_ && !hears_nobody(show_, survey, hearsay);
+  if (hears_again) listening_since_.reset();
   if (!survey.leadership.leading || now - assessment_.at > Hearsay::kSilent) listening_since_.reset();
   if (!listening_since_ && survey.leadership.leading) listening_since_ = now;
   const bool is_swamped = listening_since_ && survey.may_have_missed_reports();
@@ -91,9 +102,15 @@ std::vector<Change> Monitor::observe(const Survey& survey, Duration now) {
   std::vector<Change> changes;
   if (swamped_since_ && now - *swamped_since_ > Hearsay::kSilent)
     assessment_ = {.at = now, .verdict = assessment_.verdict, .alarms = board_.post({overload()}, now, changes, true)};
+  if (hears_again) {
+    is_deaf_ = false;
+    const std::string key = key_of(deafness(show_, home_, survey));
+    board_.end(key, changes);
+    std::erase_if(assessment_.alarms, [&](const Alarm& alarm) { return alarm.key == key; });
+  }
   const bool ready = listening_since_ && now - *listening_since_ >= Hearsay::kSilent;
   if (listening_since_ && !ready) tracer_.listen(survey);
-  const Verdict verdict = ready ? assess(survey, Hearsay(survey, show_.nodes.size()), now, changes) : Verdict::unknown;
+  const Verdict verdict = ready ? assess(survey, hearsay, now, changes) : Verdict::unknown;
   if (!survey.leadership.leading)
     assessment_ = {.at = now, .verdict = assessment_.verdict, .alarms = board_.post({}, now, changes, true)};
   if (std::exchange(assessment_.verdict, verdict) != verdict) changes.emplace_back(verdict);
@@ -106,9 +123,8 @@ std::optional<Duration> Monitor::broken_for(LinkId link) const {
 }
 
 Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration now, std::vector<Change>& changes) {
-  if (std::ranges::all_of(survey.notices, [&](const control::Notice& it) {
-        return it.node >= show_.nodes.size() || hearsay.is_quiet(it.node);
-      })) {
+  is_deaf_ = hears_nobody(show_, survey, hearsay);
+  if (is_deaf_) {
     std::vector<Alarm> findings;
     // The boxes of another show are heard, but send no status as nodes of this one.
     if (!has_trouble(survey, control::Trouble::Kind::wrong_file)) findings.push_back(deafness(show_, home_, survey));
@@ -119,11 +135,14 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
   traces_ = tracer_.trace(survey, hearsay, now);
   const std::vector<Break> breaks = find_breaks(show_, home_, hearsay, traces_);
   mark_breaks(breaks, now);
+  const std::vector<Break> merged =
+      merged_by_zone(show_, home_, hearsay, breaks, [&](LinkId link) { return broken_for(link).value_or(0s); });
+  mark_lost_ends(merged, now);
   mark_feeds(show_, hearsay, traces_);
   const timing::ClockIdentity leader = most_followed_clock(show_, hearsay);
   const Scene scene{show_, home_, hearsay, traces_, grandmaster_with(show_, leader), is_foreign_clock(show_, leader)};
 
-  std::vector<Alarm> findings = alarms_for(scene, merged_by_zone(show_, home_, hearsay, breaks));
+  std::vector<Alarm> findings = alarms_for(scene, merged);
   find_symptoms(scene, findings);
   const Duration assessed_for = now - *listening_since_ - Hearsay::kSilent;
   for (Alarm& finding : findings) {
@@ -230,6 +249,20 @@ void Monitor::mark_breaks(std::span<const Break> breaks, Duration now) {
       }
     }
   }
+}
+
+void Monitor::mark_lost_ends(std::span<const Break> breaks, Duration now) {
+  const auto note = [&](NodeId node) { lost_.try_emplace(node, now, now).first->second.second = now; };
+  for (const Break& found : breaks) {
+    if (found.cause == Cause::node_lost) note(*found.node);
+    std::ranges::for_each(found.unpowered, note);
+  }
+  // Boxes can seem lost for a moment, while their last reports grow old. That has no aftermath.
+  std::erase_if(lost_, [&](const auto& each) {
+    const auto [from, until] = each.second;
+    return until != now && (until - from < Hearsay::kQuiet || now - until >= kAftermath);
+  });
+  for (Trace& trace : traces_) trace.has_lost_end = lost_.contains(trace.sender) || lost_.contains(trace.receiver);
 }
 
 /// The verdict gets worse at once, even while an alarm is still making sure of the cause.

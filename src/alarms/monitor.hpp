@@ -41,6 +41,7 @@ class Monitor {
   Verdict judge(const std::optional<Alarm>& grave, Duration assessed_for, Duration now);
   Verdict assess(const Survey& survey, const Hearsay& hearsay, Duration now, std::vector<Change>& changes);
   void mark_breaks(std::span<const Break> breaks, Duration now);
+  void mark_lost_ends(std::span<const Break> breaks, Duration now);
   void name_recent_failure(Duration now);
   Verdict steadied(Verdict present, Duration now);
 
@@ -52,6 +53,8 @@ class Monitor {
   Assessment assessment_;
   std::vector<Duration> broken_at_;  ///< by link: when it last was
   std::map<LinkId, Duration> broken_since_;
+  std::map<NodeId, std::pair<Duration, Duration>> lost_;  ///< from when until when each was, if that is lately
+  bool is_deaf_ = false;
   std::optional<Duration> listening_since_;
   std::optional<Duration> swamped_since_;
   std::optional<NodeId> last_grandmaster_;

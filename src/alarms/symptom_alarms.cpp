@@ -107,7 +107,15 @@ std::string common_end(const Scene& scene, const Test& is_sick, Alarm& alarm) {
     if (!trace.unseen && is_sick(trace) && std::ranges::count(senders, trace.sender) == 0)
       senders.push_back(trace.sender);
   }
-  const bool from = senders.size() < alarm.receivers.size();
+  const auto are_all_sick_at = [&](const std::vector<NodeId>& ends, NodeId Trace::*end) {
+    return std::ranges::all_of(scene.traces, [&](const Trace& trace) {
+      return trace.unseen || is_sick(trace) || std::ranges::count(ends, trace.*end) == 0;
+    });
+  };
+  // A desk that gets its other streams whole is not to blame for a sender that nobody gets whole.
+  const bool from = senders.size() < alarm.receivers.size() ||
+                    (senders.size() == alarm.receivers.size() && are_all_sick_at(senders, &Trace::sender) &&
+                     !are_all_sick_at(alarm.receivers, &Trace::receiver));
   alarm.nodes = from ? senders : alarm.receivers;
   return (from ? "from " : "at ") + some_names(scene.show, alarm.nodes);
 }
@@ -172,7 +180,9 @@ Alarm no_reports(const Scene& scene, const std::vector<Alarm>& found) {
   alarm.title = "No reports from " + some_names(scene.show, alarm.nodes);
   alarm.effect =
       fmt::format("Nobody can see or patch {}, which may still be playing.", victims_in_words(scene.show, alarm));
-  alarm.advice = "No cable is known to be cut. Look for something that drops control traffic, or for a wrong key.";
+  alarm.advice =
+      "No cable is known to be cut. Look for red and blue cables that are swapped, for something that drops control "
+      "traffic, or for a wrong key.";
   return alarm;
 }
 

@@ -39,6 +39,7 @@ struct Trace {
   bool unseen = false;         ///< its receiver is silent, or does not report its routes
   PerLeg<bool> blocked;        ///< it crosses a break
   PerLeg<bool> excused;        ///< or did so lately, which explains whatever its counters say
+  bool has_lost_end = false;   ///< its sender or its receiver is lost or without power, or was lately
 
   /// What both legs missed is a gap, and has its own alarm. But a leg that is broken anyway is no company.
   bool has_own_loss(Leg leg) const { return excused[other(leg)] ? loss[leg] > 0 : missed_alone[leg] > 0; }
@@ -46,6 +47,8 @@ struct Trace {
   bool has_gaps() const;  ///< or may have, unseen
   bool is_failing() const { return has_gaps() || out_of_place; }
   bool is_unprotected() const;
+  /// Its receiver is not heard, but no known break stops its packets.
+  bool may_play_unseen() const { return unseen && !has_lost_end && !(blocked.red && blocked.blue); }
 };
 
 /// What one device's routes did in the second before a report: the worst of each.

@@ -105,7 +105,7 @@ class Outages {
 }  // namespace
 
 std::vector<Break> merged_by_zone(const show::Show& show, NodeId home, const Hearsay& hearsay,
-                                  std::vector<Break> breaks) {
+                                  std::vector<Break> breaks, const std::function<Duration(LinkId)>& broken_for) {
   if (breaks.empty()) return breaks;
   std::map<std::string_view, std::vector<NodeId>> zones;
   for (NodeId node = 0; node < show.nodes.size(); ++node) {
@@ -121,7 +121,11 @@ std::vector<Break> merged_by_zone(const show::Show& show, NodeId home, const Hea
     std::set<LinkId> links;
     for (const NodeId node : outage.unpowered)
       links.insert(show.nodes[node].ports.begin(), show.nodes[node].ports.end());
+    Duration unheard_for = Duration::max();
+    for (const NodeId node : outage.unpowered) unheard_for = std::min(unheard_for, hearsay.age(node));
     const auto is_explained = [&](const Break& found) {
+      if (found.cause == Cause::cable_cut && broken_for(found.links.front()) - Hearsay::kSilent > unheard_for)
+        return false;
       // A box of another zone that hangs on these switches is lost with them.
       return std::ranges::all_of(found.links, [&](LinkId link) { return links.contains(link); });
     };

@@ -520,6 +520,59 @@ TEST(Alarms, AControllerThatHearsNothingDoesNotCallTheShowSafeOrBlameItsDevices)
   EXPECT_EQ(night.after(2s).verdict, Verdict::unknown);
 }
 
+TEST(Alarms, AControllerThatWasCutOffListensBeforeItJudges) {
+  for (const char* carrier : {"true", "false"}) {
+    const Night night =
+        watch({fmt::format("do = 'cut', node = 'controller', for = '6s', carrier_down = {}", carrier)}, 15s);
+    EXPECT_THAT(night.verdicts(0s, 14s), ElementsAre(Verdict::protected_, Verdict::unknown, Verdict::protected_));
+    EXPECT_THAT(night.keys(), ElementsAre("node-lost controller"));
+    EXPECT_THAT(night.after(7s).alarms, IsEmpty());
+  }
+}
+
+constexpr char kStageLostBlue[] = "{ at = '6s', do = 'cut', link = 'stage-blue.up', carrier_down = true },";
+
+TEST(Alarms, AKnownCutIsNotBlamedForABoxThatDiesBeyondIt) {
+  for (const std::string box : {"wedge-2", "box-drums", "bar-amp", "system-drive"}) {
+    const Night night = watch({"do = 'power-off', for = '4s', node = '" + box + "'"}, 14s, load_show("shows/club.toml"),
+                              kStageLostBlue);
+    EXPECT_EQ(night.alarm(2s).title, box + " is lost");
+    for (const alarms::Assessment& each : night.surveys) {
+      for (const alarms::Alarm& alarm : each.alarms)
+        ASSERT_FALSE(alarm.cause == alarms::Cause::cable_cut && alarm.severity == alarms::Severity::failing) << box;
+    }
+  }
+}
+
+TEST(Alarms, AZoneBeyondTwoBreaksHasNotLostPowerAndItsOwnRoutesAreOnlyUnseen) {
+  const Night night = watch({"do = 'power-off', node = 'core-red'"}, 6s, load_show("shows/club.toml"), kStageLostBlue);
+  EXPECT_THAT(night.keys(), testing::Not(testing::Contains("zone-down stage")));
+  EXPECT_EQ(night.after(5s).routes.failing - night.after(5s).routes.unseen, 15);
+  for (const char* key : {"cable-cut stage-blue.up", "switch-down core-red"}) {
+    const auto alarm = std::ranges::find(night.after(5s).alarms, key, &alarms::Alarm::key);
+    ASSERT_NE(alarm, night.after(5s).alarms.end());
+    EXPECT_THAT(alarm->effect, HasSubstr("at fault too, 15 routes"));
+    EXPECT_THAT(alarm->effect, HasSubstr("cannot be seen, and may be playing"));
+  }
+}
+
+TEST(Alarms, AKnownCutStaysWhenItsZoneGoesDark) {
+  const Night night = watch({"do = 'cut', link = 'stage-red.up', carrier_down = true"}, 10s,
+                            load_show("shows/club.toml"), kStageLostBlue);
+  EXPECT_EQ(night.alarm(9s).key, "zone-down stage");
+  EXPECT_EQ(night.after(9s).alarms.at(1).key, "cable-cut stage-blue.up");
+}
+
+TEST(Alarms, GapsOfTwoSendersAreNotBlamedOnTheTwoDesksThatTakeThem) {
+  const Night night = watch({"do = 'cut', node = ['box-drums', 'box-keys'], traffic = 'media', direction = 'up'"});
+  EXPECT_EQ(night.alarm().title, "Gaps from box-drums and box-keys");
+}
+
+TEST(Alarms, ALostBoxWhoseLinkLightsAreOnMayHaveItsCablesSwapped) {
+  EXPECT_THAT(watch({"do = 'cut', node = 'wedge-2'"}).alarm().advice, HasSubstr("swapped"));
+  EXPECT_THAT(watch({"do = 'power-off', node = 'wedge-2'"}).alarm().advice, HasSubstr("Check its power"));
+}
+
 TEST(Alarms, AStandbyControllerThatHangsIsNamedUntilItWakes) {
   const Night night = watch({"do = 'freeze', node = 'standby', for = '4s'"}, 10s, load_show(R"(
     switch = [{ name = "core" }]
