@@ -957,6 +957,7 @@ components:
         on_backup: { type: boolean, description: "The backup is selected, and `standing` and `counters` are its own" }
         unselected_arriving: { type: [object, "null"], properties: { red: { type: boolean }, blue: { type: boolean } } }
         standing: { enum: [unconfirmed, pending, unprotected, silent, acknowledged] }
+        untaken: { const: true, description: Its unheard receiver has yet to get it }
         channel_labels: *labels
         output_labels: *labels
         reason: *text
@@ -1044,6 +1045,7 @@ components:
               armed: { type: array, items: *text, description: The receivers whose disks hold it }
               unconfirmed: { type: array, items: *text, description: Those that have not said that they are armed }
               withdrawing: { type: array, items: *text, description: Those that have not confirmed its withdrawal and may still switch }
+              obstacles: { type: array, items: *text, description: The locks in its way }
     Log:
       type: object
       required: [entries]
@@ -1174,6 +1176,7 @@ components:
         raised: *time
         lasted_s: *count
         clearing: { type: boolean, description: The cause has gone but not yet for 5 s }
+        earlier_titles: *names
         shelved: { type: [object, "null"], properties: { who: *text, left_s: *count } }
     Shelving:
       type: object
@@ -1211,6 +1214,7 @@ components:
         verdict: { enum: [unknown, protected, unprotected, failing] }
         unheard: *unheard
         routes: { type: object, properties: { protected: *count, unprotected: *count, failing: *count, pending: *count } }
+        unseen_routes: { type: integer, description: Those of the failing that may be playing }
         grandmaster: { type: [string, "null"], description: A node's name; or the identity of another maker's clock }
         notes: { type: array, items: *text, description: Limits of the plant as it is built. They are no faults }
         alarms: &alarms { type: array, items: { $ref: "#/components/schemas/Alarm" } }
@@ -1290,6 +1294,7 @@ components:
         gaps:
           type: array
           items: { type: object, properties: { incident: { $ref: "#/components/schemas/Incident" }, length_ms: *number, channels: *ordinal } }
+        gaps_left_out: *count
     Meters:
       type: object
       properties:

@@ -104,7 +104,7 @@ void get_device(Service& service, const Call& call) {
   if (device == survey.devices.end()) return call.refuse(404, call.text("name") + " is not a device");
 
   Json gaps = Json::array();
-  for (const auto& [incident, channels] : service.poller.gaps_at(*node)) {
+  for (const auto& [incident, channels] : service.poller.gaps_at(*node).listed) {
     const media::Gap& gap = std::get<media::Gap>(incident.what);
     const bool own = gap.stream < service.show.streams.size();
     const auto live =
@@ -115,7 +115,9 @@ void get_device(Service& service, const Call& call) {
                     {"length_ms", 1000.0 * gap.packets / cadence.packets_per_second()}});
     if (channels) gaps.back()["channels"] = *channels;
   }
-  call.answer({{"device", view_of(service.show, *device)}, {"gaps", std::move(gaps)}});
+  call.answer({{"device", view_of(service.show, *device)},
+               {"gaps", std::move(gaps)},
+               {"gaps_left_out", service.poller.gaps_at(*node).left_out}});
 }
 
 Json view_of_inputs(const show::Show& show, const std::vector<control::InputReading>& readings) {

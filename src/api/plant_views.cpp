@@ -131,6 +131,7 @@ Json view_of_health(const show::Show& show, const StatusPoller& poller) {
             {"unprotected", now.routes.unprotected},
             {"failing", now.routes.failing},
             {"pending", now.routes.pending}}},
+          {"unseen_routes", now.routes.unseen},
           {"grandmaster", grandmaster_of(show, now)},
           {"notes", now.notes},
           {"alarms", std::move(standing)},
@@ -156,7 +157,10 @@ Json view_of_telemetry(const show::Show& show, const StatusPoller& poller) {
         {load_on(hearsay, show, link, show::Direction::down), load_on(hearsay, show, link, show::Direction::up)}));
   }
   Json cleared = Json::array();
-  for (const auto& [when, alarm] : poller.cleared()) cleared.push_back(view_of(show, poller, alarm));
+  for (const auto& [alarm, earlier_titles] : poller.cleared()) {
+    cleared.push_back(view_of(show, poller, alarm));
+    if (!earlier_titles.empty()) cleared.back()["earlier_titles"] = earlier_titles;
+  }
   Json elections = Json::array();
   for (const auto& [when, succession] : poller.successions()) {
     elections.push_back({{"time", json_of(poller.show_time_at(when))},

@@ -15,9 +15,24 @@ void remember(std::deque<T>& list, T latest) {
   if (list.size() > kMostRemembered) list.pop_back();
 }
 
+/// One stream's storm must not push out the only gap of another.
+void make_room(StatusPoller::RecentGaps& gaps) {
+  if (gaps.listed.size() < kMostRemembered) return;
+  const auto stream_of = [](const StatusPoller::RecentGap& it) {
+    return std::get<media::Gap>(it.incident.what).stream;
+  };
+  std::map<StreamId, int> counts;
+  for (const StatusPoller::RecentGap& each : gaps.listed) ++counts[stream_of(each)];
+  const auto oldest = std::max_element(
+      gaps.listed.rbegin(), gaps.listed.rend(),
+      [&](const auto& one, const auto& other) { return counts[stream_of(one)] < counts[stream_of(other)]; });
+  gaps.listed.erase(std::prev(oldest.base()));
+  ++gaps.left_out;
+}
+
 /// A long outage is reported piece by piece, and is shown as one gap.
-void remember_gap(std::deque<StatusPoller::RecentGap>& list, const control::DeviceIncident& news,
-                  const alarms::Survey& survey) {
+void remember_gap(StatusPoller::RecentGaps& gaps, const control::DeviceIncident& news, const alarms::Survey& survey) {
+  std::deque<StatusPoller::RecentGap>& list = gaps.listed;
   const media::Gap& gap = std::get<media::Gap>(news.incident.what);
   for (StatusPoller::RecentGap& each : list) {
     media::Gap& earlier = std::get<media::Gap>(each.incident.what);
@@ -27,7 +42,8 @@ void remember_gap(std::deque<StatusPoller::RecentGap>& list, const control::Devi
     each.incident.last_of_several = news.incident.last_of_several;
     return;
   }
-  remember(list, {news.incident});
+  make_room(gaps);
+  list.push_front({news.incident});
   const auto device = std::ranges::find(survey.devices, news.node, &control::ListedDevice::node);
   if (device == survey.devices.end()) return;
   for (const control::ListedRoute& it : device->routes) {
@@ -39,9 +55,10 @@ void remember_gap(std::deque<StatusPoller::RecentGap>& list, const control::Devi
 std::uint64_t digest_of(const std::vector<control::ListedDevice>& devices) {
   std::size_t digest = 0;
   for (const control::ListedDevice& device : devices) {
-    for (const auto& [route, stream, standing, reason, backup, unselected_arriving, lacks_input] : device.routes) {
+    for (const auto& [route, stream, standing, reason, backup, unselected_arriving, lacks_input, is_untaken] :
+         device.routes) {
       boost::hash_combine(digest, std::tie(device.node, route.output, route.stream.id, route.first_channel,
-                                           route.channels, route.delay_samples, standing, reason));
+                                           route.channels, route.delay_samples, standing, reason, is_untaken));
       if (!route.backup) continue;
       const PerLeg<bool> arriving = unselected_arriving.value_or(PerLeg<bool>{true, true});
       boost::hash_combine(digest, std::tie(backup, route.backup->first_channel, route.backup->is_selected, arriving.red,
@@ -113,10 +130,23 @@ void StatusPoller::take(alarms::Survey survey) {
   if (vanished_) vanished_age_ = hearsay.age(*vanished_);
   history_.add(hearsay, monitor_.beats(), at);
   for (const alarms::Change& change : changes) {
-    if (const auto* over = std::get_if<alarms::Cleared>(&change); over && !over->is_hidden)
-      remember(cleared_, {at, over->alarm});
+    if (const auto* over = std::get_if<alarms::Cleared>(&change); over && !over->is_hidden) {
+      remember(cleared_, {over->alarm, titles_[over->alarm.key]});
+      std::erase(cleared_.front().earlier_titles, over->alarm.title);
+    }
     if (const auto* succession = std::get_if<alarms::Succession>(&change)) remember(successions_, {at, *succession});
     for (const auto& listener : listeners_) listener(change);
+  }
+  note_titles();
+}
+
+void StatusPoller::note_titles() {
+  constexpr std::size_t kMostTitles = 6;
+  auto earlier = std::exchange(titles_, {});
+  for (const alarms::Alarm& alarm : monitor_.assessment().alarms) {
+    if (auto known = earlier.extract(alarm.key)) titles_.insert(std::move(known));
+    std::vector<std::string>& titles = titles_[alarm.key];
+    if (titles.size() < kMostTitles && std::ranges::count(titles, alarm.title) == 0) titles.push_back(alarm.title);
   }
 }
 

@@ -18,6 +18,16 @@ class StatusPoller {
     std::optional<int> channels;  ///< of its route then, if that was listed
   };
 
+  struct RecentGaps {
+    std::deque<RecentGap> listed;
+    std::uint64_t left_out = 0;  ///< the oldest of the streams that had most
+  };
+
+  struct PastAlarm {
+    alarms::Alarm alarm;
+    std::vector<std::string> earlier_titles;  ///< the first few, since it may have named other boxes then
+  };
+
   StatusPoller(const show::Show& show, NodeId home, http::Executor& server, ControllerQueue& controller_queue);
 
   /// Before the server starts.
@@ -48,13 +58,14 @@ class StatusPoller {
   std::uint64_t patch_digest() const { return patch_digest_ + changes_; }
 
   /// The latest few of each, newest first, since this controller started.
-  const std::deque<std::pair<Duration, alarms::Alarm>>& cleared() const { return cleared_; }
+  const std::deque<PastAlarm>& cleared() const { return cleared_; }
   const std::deque<std::pair<Duration, alarms::Succession>>& successions() const { return successions_; }
-  const std::deque<RecentGap>& gaps_at(NodeId node) const { return gaps_[node]; }
+  const RecentGaps& gaps_at(NodeId node) const { return gaps_[node]; }
 
  private:
   void look();
   void take(alarms::Survey survey);
+  void note_titles();
 
   const show::Show& show_;
   http::Executor& server_;
@@ -67,10 +78,11 @@ class StatusPoller {
   std::uint64_t patch_digest_ = 0;
   std::uint64_t changes_ = 0;
   std::optional<NodeId> vanished_;
-  Duration vanished_age_{};  ///< of its last report, at the last survey
-  std::deque<std::pair<Duration, alarms::Alarm>> cleared_;
+  Duration vanished_age_{};                                 ///< of its last report, at the last survey
+  std::map<std::string, std::vector<std::string>> titles_;  ///< that each standing alarm has had, by its key
+  std::deque<PastAlarm> cleared_;
   std::deque<std::pair<Duration, alarms::Succession>> successions_;
-  std::vector<std::deque<RecentGap>> gaps_;
+  std::vector<RecentGaps> gaps_;
   std::vector<std::function<void(const alarms::Change&)>> listeners_;
 };
 

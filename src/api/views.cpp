@@ -99,7 +99,8 @@ Json view_of(const control::ArmedChange& change) {
           {"at", json_of(media::time_of(change.at))},
           {"armed", change.armed},
           {"unconfirmed", change.unconfirmed},
-          {"withdrawing", change.withdrawing}};
+          {"withdrawing", change.withdrawing},
+          {"obstacles", change.obstacles}};
 }
 
 Json view_of(const control::ListedScene& scene) {
@@ -128,6 +129,7 @@ Json view_of(const control::ListedDevice& device, const control::ListedRoute& ro
             {"delay_samples", route.route.delay_samples},
             {"standing", name(route.standing)},
             {"reason", route.reason}};
+  if (route.is_untaken) view["untaken"] = true;
   if (const std::optional<media::Backup>& backup = route.route.backup) {
     view.update({{"backup", route.backup},
                  {"backup_first_channel", backup->first_channel + 1},

@@ -28,7 +28,8 @@ std::string some_of(const Json& receivers) {
 std::string state_of(const Json& change) {
   if (!change["withdrawing"].empty()) return "withdrawal not confirmed by " + some_of(change["withdrawing"]);
   if (!change["unconfirmed"].empty()) return "not confirmed by " + some_of(change["unconfirmed"]);
-  return "armed at " + some_of(change["armed"]);
+  const Json obstacles = change.value("obstacles", Json::array());
+  return "armed at " + some_of(change["armed"]) + (obstacles.empty() ? "" : ", but " + some_of(obstacles));
 }
 
 void print_changes(ControllerClient& client, const Json& answer) {

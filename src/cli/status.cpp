@@ -110,6 +110,8 @@ void print_health(const Json& health) {
     fmt::print("  {:<11}  {}. {}\n", alarm["clearing"] ? "clearing" : state, text(alarm["title"]),
                text(alarm["effect"]));
   }
+  if (const int unseen = health.value("unseen_routes", 0); unseen > 0)
+    fmt::print("  {:<11}  {} of the failing routes cannot be seen, and may be playing.\n", "note", unseen);
   const bool is_bad = health["verdict"] == "failing" || health["verdict"] == "unprotected";
   if (is_bad && routes["failing"] == 0 && routes["unprotected"] == 0 && health["alarms"].empty())
     fmt::print("  {:<11}  {}\n", "clearing",

@@ -43,6 +43,7 @@ struct ListedRoute {
   std::string backup{};
   std::optional<PerLeg<bool>> unselected_arriving{};  ///< if it has a backup, and the receiver has said
   bool unselected_lacks_input = false;                ///< one that the selected source has
+  bool is_untaken = false;                            ///< it is unconfirmed, and its receiver has yet to be given it
 };
 
 /// What an armed request will do at one receiver.
@@ -125,6 +126,7 @@ struct ArmedChange {
   std::vector<std::string> armed{};        ///< the receivers whose disks hold it
   std::vector<std::string> unconfirmed{};  ///< those that are to switch, and have not said that they are armed
   std::vector<std::string> withdrawing{};  ///< those that have not confirmed its withdrawal, and so may still switch
+  std::vector<std::string> obstacles{};    ///< for people: the locks that will keep it from a receiver's outputs
 };
 
 struct ReceiverOutputs {

@@ -72,6 +72,7 @@ class RouteLister {
       reason += (reason.empty() ? "" : "; ") + source.name + " has its own clock, so it will slip now and then";
     }
     ListedRoute listed{route_of(feed, first.stream), first.name, standing, std::move(reason)};
+    listed.is_untaken = standing == Standing::unconfirmed && is_untaken(feed);
     if (backup) add_backup(feed, *backup, listed);
     return listed;
   }
@@ -88,6 +89,10 @@ class RouteLister {
     listed.unselected_lacks_input = playing->unselected_lacks_input;
   }
 
+  bool is_untaken(const Feed& feed) const {
+    return !mirror_.mailbox().empty() && within(taken_, feed.outputs) != Feeds{feed};
+  }
+
   const proto::Receipt* change_of(const Feed& feed) const {
     const auto overlaps = [&](const proto::OutputRange& it) {
       return std::cmp_less(it.first(), feed.outputs.end()) && feed.outputs.first < it.first() + it.count();
@@ -101,8 +106,7 @@ class RouteLister {
     if (!mirror_.is_live() || !mirror_.link().reachable(now_))
       return {Standing::unconfirmed, receivers_.gate().waits_for(mirror_, now_)};
     const Status& status = *mirror_.link().status();
-    if (!mirror_.mailbox().empty() && within(taken_, feed.outputs) != Feeds{feed})
-      return {Standing::pending, receivers_.gate().waits_for(mirror_, now_)};
+    if (is_untaken(feed)) return {Standing::pending, receivers_.gate().waits_for(mirror_, now_)};
     const auto playing = std::ranges::find(status.playing, feed, &Playing::feed);
     const bool is_proved = playing != status.playing.end() && playing->proved_on_both > 0;
     // A receipt from a disk of format 3 lists every routed output, whether or not its request set it.
@@ -351,6 +355,29 @@ SceneSnapshot snapshot_scenes(const Receivers& receivers) {
   return {routes, [holders] { return list_scenes(*holders); }};
 }
 
+namespace {
+
+/// For people: what the locks will do to each armed cue that they touch, if nothing changes until its time.
+std::map<RequestKey, std::string> obstacles_in(const Table& table) {
+  std::map<RequestKey, std::string> obstacles;
+  std::vector<const proto::Cue*> armed = table.cues();
+  std::erase_if(armed, [](const proto::Cue* cue) { return cue->fired() > 0; });
+  Outputs outputs = armed.empty() ? Outputs{} : table.outputs();
+  if (std::ranges::none_of(outputs, is_locked)) return obstacles;
+  for (const proto::Cue* cue : armed) {
+    const EditResult result = run_edits(cue->edits(), table, outputs);
+    if (result.met_a_lock) {
+      obstacles[cue->request()] = result.trouble;
+    } else if (!result.left_out.empty()) {
+      obstacles[cue->request()] =
+          fmt::format("it would change locked outputs of {}, and will leave them out", table.show().name());
+    }
+  }
+  return obstacles;
+}
+
+}  // namespace
+
 std::vector<ArmedChange> list_armed(const Receivers& receivers, const RequestLog& log, LocalTime now) {
   const std::optional<ShowTime> time = receivers.time().show_time(now);
   std::map<std::pair<std::int64_t, RequestKey>, ArmedChange> by_time;
@@ -366,6 +393,7 @@ std::vector<ArmedChange> list_armed(const Receivers& receivers, const RequestLog
   };
   for (const Mirror* mirror : present(receivers)) {
     const std::string& name = mirror->device().name;
+    const std::map<RequestKey, std::string> obstacles = obstacles_in(mirror->table());
     for (const proto::Cue* cue : mirror->outlook_of_routes().cues()) {
       // The outlook fires a cue ahead of its time if an entry waits behind it.
       const proto::Cue* known = time && cue->scheduled() ? mirror->table().cue(cue->request()) : cue;
@@ -373,6 +401,7 @@ std::vector<ArmedChange> list_armed(const Receivers& receivers, const RequestLog
       const proto::Receipt* receipt = mirror->table().receipt(cue->request());
       ArmedChange& change = change_for(cue->request(), cue->at(), cue);
       (mirror->is_live() && receipt && !receipt->unsaved() ? change.armed : change.unconfirmed).push_back(name);
+      if (obstacles.contains(cue->request())) change.obstacles.push_back(obstacles.at(cue->request()));
     }
     for (const auto& [number, entry] : mirror->mailbox().entries()) {
       const RequestKey target = entry.op.withdraw().request();
