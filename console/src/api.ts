@@ -2,7 +2,7 @@
 import { useEffect, useRef, useState } from "preact/hooks";
 
 export class Refusal extends Error {
-  constructor(readonly status: number, why: string, readonly ticket?: string, readonly code?: string) {
+  constructor(readonly status: number, why: string, readonly ticket?: string, readonly code?: string, readonly outcome?: string) {
     super(why);
   }
 }
@@ -52,8 +52,8 @@ export async function fetchText(path: string, { method, body, of = controller, p
     if (response.type === "opaqueredirect") throw new Refusal(307, "this controller does not lead");
     const text = await response.text();
     if (response.ok) return text;
-    const { error, ticket, code } = JSON.parse(text);
-    throw new Refusal(response.status, error, ticket, code);
+    const { error, ticket, code, outcome } = JSON.parse(text);
+    throw new Refusal(response.status, error, ticket, code, outcome);
   } finally {
     clearTimeout(timer);
     unanswered.delete(abort);
@@ -76,6 +76,10 @@ export interface Polled<T> {
 
 const retryMs = 500;
 
+/** The polls that get no answer, each with the time of the first question that had none. */
+const inVain = new Map<object, number>();
+export const unansweredSince = () => Math.min(...inVain.values());
+
 /**
  * Asks for `path` whenever `version` changes, and every `everyMs`, unless either is null. It keeps the last answer
  * through a failure and tries again, which is all the reconnection that there is.
@@ -87,20 +91,25 @@ export function usePoll<T>(path: string | null, everyMs: number | null, version?
   useEffect(() => {
     if (path === null) return setState({});
     let wanted = true;
+    const poll = {};
     (async () => {
       while (wanted) {
         const nudged = new Promise<void>((resume) => (nudge.current = resume));
+        const askedAt = performance.now();
         try {
           const value = await ask<T>(path);
+          inVain.delete(poll);
           if (wanted) setState({ path, value, heardAt: performance.now() });
           await (everyMs === null ? nudged : Promise.race([nudged, pause(everyMs)]));
         } catch (error) {
+          if (error instanceof Refusal) inVain.delete(poll);
+          else if (wanted && !inVain.has(poll)) inVain.set(poll, askedAt);
           if (wanted) setState((before) => ({ ...(before.path === path && before), path, error }));
           await pause(retryMs);
         }
       }
     })();
-    return () => (wanted = false);
+    return () => ((wanted = false), inVain.delete(poll));
   }, [path, everyMs]);
   return state.path === path ? state : {};
 }

@@ -13,9 +13,11 @@ const cableWords: Record<string, string | undefined> = {
 };
 const isBreak = ({ cause }: Alarm) => ["cable-cut", "switch-down", "path-down", "zone-down"].includes(cause);
 
-function lossOfPower({ alarms }: Live, node: string): Fault | undefined {
+/** A zone whose switches are dark too may only have lost its uplinks. */
+function lossOfPower({ plant, alarms }: Live, node: string): Fault | undefined {
   const zone = alarms.find((alarm) => alarm.cause === "zone-down" && alarm.nodes.includes(node));
-  return zone && [zone.severity, "no power"];
+  const mayBeUnplugged = zone?.nodes.some((name) => plant.nodes.get(name)?.role === "switch");
+  return zone && [zone.severity, mayBeUnplugged ? "no power, or unplugged" : "no power"];
 }
 
 /** Of the cable from a node towards the root. */
@@ -29,7 +31,7 @@ export function faultOnCable({ plant, alarms }: Live, node: string, network: Net
 export function faultOfSwitch(live: Live, name: string, network: Network): Fault | undefined {
   const down = live.alarms.find((alarm) => alarm.cause === "switch-down" && alarm.nodes.includes(name));
   if (down) return [down.severity, "switch down"];
-  const fault = lossOfPower(live, name) ?? faultOnCable(live, name, network);
+  const fault = faultOnCable(live, name, network) ?? lossOfPower(live, name);
   return fault?.[1] === "cut" ? [fault[0], "uplink cut"] : fault;
 }
 

@@ -1,6 +1,6 @@
 // All that the views show, kept up to date, and whether it can still be believed.
 import { useEffect, useMemo, useState } from "preact/hooks";
-import { usePoll } from "./api";
+import { unansweredSince, usePoll } from "./api";
 import { useLeader } from "./leader";
 import { Plant } from "./plant";
 import { withAilments } from "./tones";
@@ -26,6 +26,7 @@ export const forOperators = (live: Live): Live =>
   live.caller.role === "guest" ? { ...live, forbidden: "Your token is only for routes and outputs in its zones." } : live;
 
 const staleAfterMs = 2000;
+const telemetryEveryMs = 1000;
 
 /** It must tick by itself: stale data is exactly the case in which nothing else does. */
 function useNow() {
@@ -39,9 +40,10 @@ function useNow() {
 
 export function useLive(caller: Caller) {
   const { value: health, heardAt, error } = usePoll<Health>("/health", 75);
-  const ageMs = useNow() - (heardAt ?? 0) + (health?.age_ms ?? 0);
+  const now = useNow();
+  const ageMs = now - (heardAt ?? 0) + (health?.age_ms ?? 0);
   const staleMs = ageMs > staleAfterMs && (health || error) ? ageMs : null;
-  useLeader(health?.peers ?? [], staleMs !== null || !health?.controller.leading);
+  useLeader(health?.peers ?? [], staleMs !== null || !health?.controller.leading, staleMs !== null);
 
   // A controller that comes back may have another show under the same version.
   const connection = error === undefined && health && `${health.controller.name} ${health.show_version}`;
@@ -51,7 +53,8 @@ export function useLive(caller: Caller) {
   const plant = useMemo(() => show && topology && new Plant(show, topology), [show, topology]);
   // A second's lag would let the views contradict the verdict, so news of it brings the rest at once.
   const news = JSON.stringify([health?.verdict, health?.routes, health?.grandmaster, health?.muted_outputs, health?.pending_mutes]);
-  const telemetry = usePoll<Telemetry>("/telemetry", 1000, news).value;
+  const { value: telemetry, heardAt: telemetryAt = now } = usePoll<Telemetry>("/telemetry", telemetryEveryMs, news);
+  const lagMs = now - Math.min(telemetryAt + telemetryEveryMs, unansweredSince());
   const listed = usePoll<{ routes: Route[] }>("/routes", null, `${connection} ${health?.patch_digest}`).value?.routes;
   const routes = useMemo(
     () => listed && telemetry && withAilments(listed, telemetry),
@@ -79,7 +82,9 @@ export function useLive(caller: Caller) {
         onlyMutes,
         caller,
       },
-    [plant, telemetry, routes, forbidden, onlyMutes, JSON.stringify(health?.alarms)],
+    [plant, telemetry, routes, forbidden, onlyMutes, JSON.stringify([health?.alarms, caller])],
   );
-  return { live, health, staleMs, error };
+  // The verdict is fresh, but something that the views show is not.
+  const partlyStaleMs = staleMs === null && lagMs > staleAfterMs ? lagMs : null;
+  return { live, health, staleMs, partlyStaleMs, error };
 }

@@ -15,18 +15,21 @@ import { countOfMutes } from "./mutes";
 import { Banner } from "./parts/banner";
 import { Login } from "./parts/login";
 import { LongWaits } from "./parts/long_waits";
+import { State } from "./parts/marks";
+import { ShowClock } from "./parts/show_clock";
 import { Caller } from "./types";
-import { Unfinished } from "./unfinished";
+import { forgetUnfinished, Unfinished } from "./unfinished";
 import { Alarms } from "./views/alarms";
 import { Clocks } from "./views/clocks";
 import { Devices } from "./views/devices";
 import { SiteMap } from "./views/map/map";
 import { Outputs } from "./views/outputs";
 import { Overview } from "./views/overview";
+import { abandonChanges } from "./views/patch/changes";
 import { Patch } from "./views/patch/patch";
 import { Rehearsal } from "./views/rehearsal";
 import { ShowFile } from "./views/show_file";
-import { timeOfDay } from "./words";
+import { lasted } from "./words";
 
 type View = (props: { live: Live; subject?: string }) => JSX.Element;
 const views = new Map<string, View>(
@@ -65,15 +68,20 @@ function usePlace(names: string[]): [view: string, subject?: string] {
   return [names.includes(view) ? view : "overview", subject && new URLSearchParams(`s=${subject}`).get("s")!];
 }
 
-function Console({ caller, onLeave }: { caller: Caller; onLeave: () => void }) {
-  const { live, health, staleMs, error } = useLive(caller);
+const revoked = "Your token is no longer accepted. Ask for a new one.";
+
+function Console({ entered, onLeave }: { entered: Caller; onLeave: (why?: string) => void }) {
+  // A token's role can be changed while it is in use.
+  const caller = usePoll<{ you: Caller }>("", 2000).value?.you ?? entered;
+  const { live, health, staleMs, partlyStaleMs, error } = useLive(caller);
   const names = [...views.keys()].filter((name) => name !== "rehearsal" || health?.rehearsal);
   const [view, subject] = usePlace(names);
   const Shown = views.get(view)!;
   const content = useMemo(() => live && <Shown live={guestsViews.includes(view) ? live : forOperators(live)} subject={subject} />, [live, view, subject]);
-  useEffect(() => void (error instanceof Refusal && error.status === 401 && onLeave()), [error]);
+  const isRevoked = caller.role === "stranger" || (error instanceof Refusal && error.status === 401);
+  useEffect(() => void (isRevoked && onLeave(token.get() ? revoked : "")), [isRevoked]);
   const alarms = health?.alarms.filter((alarm) => !alarm.shelved).length ?? 0;
-  const stale = staleMs !== null || (health?.verdict === "unknown" && !health.unheard.length);
+  const stale = staleMs !== null || partlyStaleMs !== null || (health?.verdict === "unknown" && !health.unheard.length);
   return (
     <>
       <header>
@@ -104,17 +112,26 @@ function Console({ caller, onLeave }: { caller: Caller; onLeave: () => void }) {
             from {health.controller.name}
           </span>
         )}
-        <time title="The time of day in the show's time zone">{staleMs === null && health ? timeOfDay(health.time) : "--:--:--"}</time>
+        <ShowClock time={health?.time ?? null} isStale={staleMs !== null || !health} />
         {caller.name && (
-          <button id="caller" onClick={onLeave} title="Log out">
+          <button id="caller" onClick={() => onLeave()} title="Log out">
             {caller.name}, {caller.zones ? `guest in ${caller.zones.join(", ")}` : caller.role} · log out
           </button>
         )}
       </header>
       <Banner health={health} staleMs={staleMs} />
       <Unfinished />
-      {live && <LongWaits live={live} />}
-      <main class={`${view} ${stale ? "stale" : ""}`}>{content}</main>
+      <main key={view} class={`${view} ${stale ? "stale" : ""}`}>
+        {content}
+      </main>
+      <div id="notices">
+        {partlyStaleMs !== null && (
+          <div id="partly-stale" class="bar" role="alert">
+            <State tone="unknown">Some of this page is over {lasted(partlyStaleMs / 1000)} old, though the verdict is fresh.</State>
+          </div>
+        )}
+        {live && <LongWaits live={live} showTime={health?.time ?? null} />}
+      </div>
     </>
   );
 }
@@ -122,10 +139,15 @@ function Console({ caller, onLeave }: { caller: Caller; onLeave: () => void }) {
 function App() {
   const [visit, setVisit] = useState(0);
   const { value, error } = usePoll<{ you: Caller }>(`?visit=${visit}`, null);
+  const [whyLeft, setWhyLeft] = useState("");
   const again = () => setVisit(visit + 1);
+  // The next person at this tab must not see the last one's changes, nor send them under another name.
+  const leave = (why = "") => (token.forget(), abandonChanges(), forgetUnfinished(), setWhyLeft(why), again());
+  const isRevoked = value?.you.role === "stranger" && !!token.get();
+  useEffect(() => void (isRevoked && leave(revoked)), [value]);
   if (!value) return <Banner staleMs={error ? 0 : null} />;
-  if (value.you.role === "stranger") return <Login onEnter={again} />;
-  return <Console caller={value.you} onLeave={() => (token.forget(), again())} />;
+  if (value.you.role === "stranger") return <Login why={whyLeft} onEnter={again} />;
+  return <Console entered={value.you} onLeave={leave} />;
 }
 
 ignoreDoublePresses();

@@ -18,12 +18,13 @@ function without(runs: Runs, holes: Runs) {
   return edges.flatMap((first, index): Runs => (index % 2 === 0 && first < edges[index + 1] ? [[first, edges[index + 1]]] : []));
 }
 
-/** "muted" or "mute pending" if that is true of all of `outputs`. Else such as "3–4 muted", or empty. */
+/** "muted" or "mute pending" if that is true of all of `outputs`. Else such as "outputs 3–4 muted", or empty. */
 export function muteOf({ telemetry }: Live, outputs: Outputs) {
   const words = (runs: Runs, state: string) => {
     if (runs.length === 0) return [];
     if (runs[0][1] - runs[0][0] === outputs.channels) return [state];
-    return [`${runs.map(([first, end]) => range(first, end - first)).join(", ")} ${state}`];
+    const noun = runs.length > 1 || runs[0][1] - runs[0][0] > 1 ? "outputs" : "output";
+    return [`${noun} ${runs.map(([first, end]) => range(first, end - first)).join(", ")} ${state}`];
   };
   const pending = runsAt(telemetry.pending_mutes, outputs);
   return [...words(without(runsAt(telemetry.muted, outputs), pending), "muted"), ...words(pending, mutePending)].join(", ");

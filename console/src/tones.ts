@@ -28,6 +28,7 @@ export const toneOfClock = (clock?: Clock): Tone =>
 export function withAilments(routes: Route[], { ailing }: Telemetry): Route[] {
   const ailments = new Map(ailing.map((each) => [`${each.receiver} ${each.output}`, each]));
   return routes.map((route) => {
+    if (route.untaken) return { ...route, standing: "pending" };
     const { severity: standing, network } = ailments.get(`${route.receiver} ${route.output}`) ?? {};
     if (!standing || worse(toneOfStanding[route.standing], standing) === toneOfStanding[route.standing]) return route;
     if (route.standing === "pending") return route;

@@ -95,6 +95,8 @@ export interface Alarm {
   raised: string | null;
   lasted_s: number;
   clearing: boolean;
+  /** Of one that is over. */
+  earlier_titles?: string[];
   shelved?: { who: string; left_s: number } | null;
 }
 
@@ -111,6 +113,8 @@ export interface Health {
   alarms: Alarm[];
   notes: string[];
   routes: { protected: number; unprotected: number; failing: number; pending: number };
+  /** Those of the failing that may be playing. */
+  unseen_routes: number;
   controller: { name: string; leading: boolean; leader: string | null; trouble: string | null };
   peers: string[];
   scene?: string | null;
@@ -161,6 +165,8 @@ export interface Feed extends Outputs {
 export interface Route extends Feed {
   standing: Standing;
   reason: string;
+  /** Its receiver is not heard, and has yet to be given it. */
+  untaken?: boolean;
   channel_labels?: string[];
   output_labels?: string[];
   counters?: Counters | null;
@@ -187,6 +193,7 @@ export interface Counters {
 export interface DeviceDetail {
   device: { routes: Route[] };
   gaps: { length_ms: number; channels?: number; incident: { time: string | null; output: number; stream: string; cause: string } }[];
+  gaps_left_out: number;
 }
 
 export interface Picture {
@@ -227,6 +234,8 @@ export interface Request {
   who: string;
   what: string;
   outcome: string;
+  reason: string;
+  order: number;
 }
 
 export interface Reply {
@@ -235,6 +244,7 @@ export interface Reply {
   outcome: string;
   reason: string;
   order: number;
+  at?: string | null;
   receivers: { receiver: string; outcome: string }[];
 }
 

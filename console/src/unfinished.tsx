@@ -1,4 +1,4 @@
-// A reload ends the page's retries. This warns before one, and afterwards names the changes that had no outcome.
+// A reload ends the page's retries. This warns before one, and afterwards names those that no controller had taken.
 import { useState } from "preact/hooks";
 import { State } from "./parts/marks";
 import { someOf } from "./words";
@@ -9,12 +9,14 @@ let ofThisPage: string[] = [];
 
 const save = () => sessionStorage.setItem(key, JSON.stringify([...ofEarlierPage, ...ofThisPage]));
 
-/** The labels of all the changes that this page is still sending or following. */
+/** The labels of the changes that this page is still sending. The controller goes on with the others by itself. */
 export function noteUnfinished(labels: string[]) {
   ofThisPage = labels;
   onbeforeunload = labels.length > 0 ? (event) => event.preventDefault() : null;
   save();
 }
+
+export const forgetUnfinished = () => ((ofEarlierPage = []), noteUnfinished([]));
 
 export function Unfinished() {
   const [labels, setLabels] = useState(ofEarlierPage);
@@ -23,8 +25,8 @@ export function Unfinished() {
   return (
     <div id="unfinished" class="bar" role="alert">
       <State tone="warning">
-        The page was reloaded before {someOf(labels.map((label) => `“${label}”`))} had an outcome. Nothing is being sent
-        again: check, and repeat what is missing.
+        The page was reloaded before the controller had taken {someOf(labels.map((label) => `“${label}”`))}. Nothing is
+        being sent again: check, and repeat what is missing.
       </State>
       <button onClick={dismiss}>Dismiss</button>
     </div>

@@ -96,6 +96,17 @@ def test_an_apply_that_waits_for_racks_says_what_to_do_and_that_works(tmp_path):
         eventually(lambda: api.get("/requests/first")["outcome"] == "acknowledged")
 
 
+def test_the_console_asks_before_a_spare_stops_a_running_box(tmp_path):
+    with patchable(tmp_path, "--also", show_file(tmp_path)) as (plant, api), chromium() as page:
+        page.open(api.address.geturl() + "#devices")
+        plug_in(plant, api, "spare-1", "wedge-3")
+        Select(page.find("[aria-label='In place of']:enabled")).select_by_value("box")
+        page.press("Stop and replace it")
+        page.shows(".confirmation", "box is running, and 1 route will stop with it at once. spare-1 must be plugged into core-red and core-blue")
+        page.press("Cancel")
+        assert api.get("/log")["entries"] == []
+
+
 def test_the_console_lists_new_boxes_and_replaces_and_adopts(tmp_path):
     with patchable(tmp_path, "--also", show_file(tmp_path)) as (plant, api), chromium() as page:
         page.open(api.address.geturl())

@@ -21,6 +21,18 @@ HOLD_CHANGES = """
   };"""
 
 
+# That controller is gone, and the other knows of no leader.
+LOSE_THE_LEADER = """
+  const real = window.fetch;
+  window.fetch = async (url, options) => {
+    if (url.startsWith(arguments[0])) throw new TypeError("gone");
+    const response = await real(url, options);
+    if (!url.endsWith("/health")) return response;
+    const health = await response.json();
+    return new Response(JSON.stringify({ ...health, controller: { ...health.controller, leader: null } }));
+  };"""
+
+
 def other(controller):
     return next(name for name in CONTROLLERS if name != controller)
 
@@ -55,6 +67,17 @@ def test_the_page_follows_the_lead_and_a_change_under_way_is_made_once(tmp_path)
         assert playing(plant, "wedge-1") == {("wedge-1", 1, "vocal")} and page.run("return window.neverReloaded")
         page.go("overview")
         page.shows(".alarm", f"{other(first)} is lost")
+
+
+def test_with_no_leader_left_the_page_turns_to_the_controller_that_can_still_mute(tmp_path):
+    with running("up", show_file(tmp_path, CONTROLLERS), "--key", key_file(tmp_path)) as plant, chromium() as page:
+        apis = apis_of(plant)
+        first = eventually(lambda: next((name for name, api in apis.items() if api.is_settled()), None))
+        page.open(apis[first].address.geturl() + "#outputs")
+        page.button("Mute all")
+        page.run(LOSE_THE_LEADER, apis[first].address.geturl())
+        page.shows("#controller", other(first))
+        page.until(lambda: page.texts("#verdict") == ["Standby"] and page.find("main .bar > button").is_enabled())
 
 
 def test_without_tokens_only_a_peers_page_may_use_a_controller(tmp_path):

@@ -119,7 +119,8 @@ def test_the_map_gives_the_commands_answer(plant, page, size):
 
 def test_the_console_shelves_an_alarm_and_the_verdict_stands(plant, page):
     page.open(api_of(plant).address.geturl() + "/#alarms")
-    Select(page.find(f"[aria-label='Shelve {CUT}']:enabled")).select_by_value("1h")
+    Select(page.find(f"[aria-label='How long to shelve {CUT}']:enabled")).select_by_value("1h")
+    page.press(f"Shelve {CUT}")
     page.shows("#shelved", "Cable field-blue.up is cut")
     page.until(lambda: (page.texts(".count"), page.texts("#verdict")) == (["1"], ["Unprotected"]))
     page.press("Unshelve")

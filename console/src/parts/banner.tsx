@@ -30,7 +30,9 @@ function lineFor(health: Health | undefined, staleMs: number | null): Line {
   const cause = grave.length === 0 ? "" : `${grave[0].title}${others}. `;
   const word = verdict === "failing" ? "Failing" : "Unprotected";
   const rest = routes.unprotected > 0 ? `, ${number(routes.unprotected)} unprotected` : "";
-  if (routes.failing > 0) return [verdict, word, `${cause}${counted(routes.failing, "route")} failing${rest}.`];
+  const [seen, unseen] = [routes.failing - health.unseen_routes, health.unseen_routes];
+  if (seen > 0) return [verdict, word, `${cause}${counted(seen, "route")} failing${unseen > 0 ? `, ${number(unseen)} out of sight` : ""}${rest}.`];
+  if (unseen > 0) return [verdict, word, `${cause}${counted(unseen, "route")} out of sight${rest}.`];
   if (routes.unprotected > 0) return [verdict, word, `${cause}${counted(routes.unprotected, "route")} on one network.`];
   if (grave.some((alarm) => !alarm.clearing)) return [verdict, word, cause];
   return [verdict, word, "A moment ago. This clears after five good seconds."];

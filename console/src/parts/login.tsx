@@ -4,11 +4,15 @@ import { ask, Refusal, token } from "../api";
 import { Caller } from "../types";
 import { State } from "./marks";
 
-export function Login({ onEnter }: { onEnter: () => void }) {
-  const [trouble, setTrouble] = useState("");
+export function Login({ why, onEnter }: { why: string; onEnter: () => void }) {
+  const [trouble, setTrouble] = useState(why);
   const enter = async (event: Event) => {
     event.preventDefault();
-    token.set(String(new FormData(event.target as HTMLFormElement).get("token")).trim());
+    const typed = String(new FormData(event.target as HTMLFormElement).get("token")).trim();
+    // A browser will not send such a header at all.
+    const stray = typed.match(/[^\0-\xff]/u);
+    if (stray) return setTrouble(`A token has no ${stray[0]} in it. Paste it without any quotation marks.`);
+    token.set(typed);
     try {
       if ((await ask<{ you: Caller }>("")).you.role !== "stranger") return onEnter();
       setTrouble("This controller does not know that token.");

@@ -18,18 +18,22 @@ function Shelving({ live, alarm }: { live: Live; alarm: Alarm }) {
       ({ outcome }) => setTrouble(outcome === "pending" ? "Not saved yet" : ""),
       (error) => setTrouble(error instanceof Refusal ? error.message : "No answer; try again"),
     );
-  const shelve = (select: HTMLSelectElement) => (send("PUT", { for: select.value }), (select.value = ""));
+  const [life, setLife] = useState("1h");
   return (
     <fieldset disabled={!!live.forbidden}>
       {alarm.shelved ? (
         <button onClick={() => send("DELETE", {})}>Unshelve</button>
       ) : (
-        <select aria-label={`Shelve ${alarm.key}`} onChange={(event) => shelve(event.currentTarget)}>
-          <option value="">Shelve for…</option>
-          {Object.entries(shelfLives).map(([value, words]) => (
-            <option value={value}>{words}</option>
-          ))}
-        </select>
+        <div class="bar">
+          <select aria-label={`How long to shelve ${alarm.key}`} value={life} onChange={(event) => setLife(event.currentTarget.value)}>
+            {Object.entries(shelfLives).map(([value, words]) => (
+              <option value={value}>for {words}</option>
+            ))}
+          </select>
+          <button aria-label={`Shelve ${alarm.key}`} onClick={() => send("PUT", { for: life })}>
+            Shelve
+          </button>
+        </div>
       )}
       {trouble && <small>{trouble}</small>}
     </fieldset>
@@ -56,7 +60,7 @@ export function Alarms({ live }: { live: Live }) {
       )}
       {live.alarms.length === 0 && <p class="card empty">No alarms.</p>}
       {cleared.length > 0 && (
-        <section class="card">
+        <section class="card" id="lately-over">
           <h2>Lately over</h2>
           <table class="list wide dim">
             <tr>
@@ -71,11 +75,15 @@ export function Alarms({ live }: { live: Live }) {
                 <td>{timeOfDay(alarm.raised)}</td>
                 <td data-heading="for">{lasted(alarm.lasted_s)}</td>
                 <td>{alarm.severity}</td>
-                <td class="wraps">{alarm.title}</td>
+                <td class="wraps">
+                  {alarm.title}
+                  {alarm.earlier_titles && <small>Earlier: {alarm.earlier_titles.join("; ")}</small>}
+                </td>
                 <td class="wraps">{alarm.effect}</td>
               </tr>
             ))}
           </table>
+          {cleared.length > mostOver && <small>These are the latest {mostOver}. The show log has the others.</small>}
         </section>
       )}
       <ShowLog />

@@ -3,9 +3,10 @@ import { useState } from "preact/hooks";
 import { usePoll } from "../api";
 import { Live } from "../live";
 import { State } from "../parts/marks";
-import { Box } from "../types";
-import { spaced } from "../words";
+import { Box, networks } from "../types";
+import { counted, spaced } from "../words";
 import { Changes, useChanges } from "./patch/changes";
+import { Confirmation } from "./patch/confirmation";
 
 const kinds = ["stage-box", "console", "amplifier", "camera", "led-processor"];
 
@@ -27,8 +28,17 @@ const Choose = ({ label, options, value, onChoose }: Choice) => (
   </select>
 );
 
+/** Nothing tells the controller where a spare is plugged in, so the crew must know. */
+function questionBefore({ plant, routes }: Live, node: string, spare: string) {
+  const own = routes.filter(({ receiver, stream }) => receiver === node || plant.streams.get(stream)?.sender === node);
+  const switches = networks.flatMap((network) => plant.uplink(node, network)?.upper ?? []).filter((it) => !plant.nodes.get(it)?.undescribed);
+  const where = switches.length > 0 ? ` ${spare} must be plugged into ${switches.join(" and ")}, or it will not play.` : "";
+  return `${node} is running, and ${counted(own.length, "route")} will stop with it at once.${where} Replace it?`;
+}
+
 function Row({ live, box, changes }: { live: Live; box: Box; changes: Changes }) {
   const [[node, kind, rack], setChosen] = useState(["", "", ""]);
+  const [isAsking, setAsking] = useState(false);
   const path = `/boxes/${encodeURIComponent(box.name)}`;
   const isLost = (name: string) => !live.telemetry.clocks[name];
   const places = live.plant.topology.nodes
@@ -49,12 +59,13 @@ function Row({ live, box, changes }: { live: Live; box: Box; changes: Changes })
             label="In place of"
             options={places.map(({ name }) => [name, isLost(name) ? `${name} (not heard)` : name])}
             value={node}
-            onChoose={(value) => setChosen([value, kind, rack])}
+            onChoose={(value) => (setChosen([value, kind, rack]), setAsking(false))}
           />
-          <button disabled={!node} onClick={replace}>
+          <button disabled={!node} onClick={() => (isLost(node) ? replace() : setAsking(true))}>
             {node && !isLost(node) ? "Stop and replace it" : "Replace"}
           </button>
         </div>
+        {isAsking && <Confirmation question={questionBefore(live, node, box.name)} verb="Replace" onConfirm={replace} onClose={() => setAsking(false)} />}
       </td>
       <td>
         <div class="bar">

@@ -107,6 +107,11 @@ function Grandmasters({ live }: { live: Live }) {
     name === live.grandmaster ? "Leads" : !clock ? "" : clock.grandmaster === name ? "Leads an island" : "Backup";
   return (
     <table class="list">
+      {!live.grandmaster && (
+        <tr class="leads">
+          <td colSpan={4}>None is known to lead</td>
+        </tr>
+      )}
       {live.grandmaster && !live.plant.nodes.has(live.grandmaster) && (
         <tr class="leads">
           <td>{live.grandmaster}</td>
@@ -158,6 +163,7 @@ export function Clocks({ live }: { live: Live }) {
             ))}
           </h2>
           <Chips live={live} names={adrift.slice(0, mostAdrift)} />
+          {adrift.length > mostAdrift && <p class="dim">and {adrift.length - mostAdrift} more that are not locked</p>}
           <BoundPlot title="The widest error bound" history={history} />
         </section>
         <section class="card" id="elections">

@@ -10,7 +10,7 @@ import { Latency } from "../parts/latency";
 import { RoutePlots } from "../parts/route_plots";
 import { toneOfStanding, worstFirst } from "../tones";
 import { Counters, Device, DeviceDetail, History, Network, networks, Route } from "../types";
-import { gapCauses, number, pageOf, range, samplesIn, someOf, spaced, timeOfDay } from "../words";
+import { counted, gapCauses, lasted, number, pageOf, range, samplesIn, someOf, spaced, timeOfDay } from "../words";
 import { Feeds } from "./feeds";
 import { audioSentBy, Inputs } from "./inputs";
 import { Labelled, Labels } from "./labels";
@@ -123,16 +123,24 @@ function Routes({ live, routes }: { live: Live; routes: Route[] }) {
 }
 
 /** The alarm that stood for this device at that time. One is found a few seconds after its cause begins. */
-function alarmAt(time: string | null, device: string, live: Live) {
+function alarmAt({ time, stream }: DeviceDetail["gaps"][0]["incident"], device: string, live: Live) {
   const at = Date.parse(time ?? "");
-  return [...live.alarms, ...live.telemetry.cleared].find(({ severity, receivers, raised, lasted_s }) => {
+  const ends = [device, live.plant.streams.get(stream)?.sender];
+  return [...live.alarms, ...live.telemetry.cleared].find(({ cause, nodes, severity, receivers, raised, lasted_s }) => {
     const since = (at - Date.parse(raised ?? "")) / 1000;
+    // One alarm stands for all gaps, and it may name another sender by now.
+    if (cause === "gaps" && !nodes.some((node) => ends.includes(node))) return false;
     return severity === "failing" && receivers.includes(device) && since > -4 && since <= lasted_s;
   });
 }
 
-function Gaps({ live, device, gaps }: { live: Live; device: string; gaps: DeviceDetail["gaps"] }) {
-  if (gaps.length === 0) return <p class="dim">None reported since this controller started.</p>;
+/** A device that is off counts no gaps, so only the controller knows of these. */
+const outagesOf = (device: string, { alarms, telemetry }: Live) =>
+  [...alarms, ...telemetry.cleared].filter(({ cause, nodes }) => ["node-lost", "zone-down"].includes(cause) && nodes.includes(device));
+
+function Gaps({ live, device, detail: { gaps, gaps_left_out } }: { live: Live; device: string; detail: DeviceDetail }) {
+  const outages = outagesOf(device, live);
+  if (gaps.length + outages.length === 0) return <p class="dim">None reported since this controller started.</p>;
   return (
     <table class="list wide" id="gaps">
       <tr>
@@ -142,8 +150,22 @@ function Gaps({ live, device, gaps }: { live: Live; device: string; gaps: Device
         <th class="figure">Length, ms</th>
         <th>Why</th>
       </tr>
+      {outages.map(({ raised, lasted_s, title }) => (
+        <tr>
+          <td>{timeOfDay(raised)}</td>
+          <td data-heading="output">all</td>
+          <td>all</td>
+          <td class="figure" data-heading="length, ms">about {number(1000 * (lasted_s + 1))}</td>
+          <td class="wraps">
+            the device was not heard, and may have been off
+            <small>
+              during <a href="#alarms">{title}</a>
+            </small>
+          </td>
+        </tr>
+      ))}
       {gaps.map(({ incident, length_ms, channels }) => {
-        const alarm = alarmAt(incident.time, device, live);
+        const alarm = alarmAt(incident, device, live);
         return (
           <tr>
             <td>{timeOfDay(incident.time)}</td>
@@ -161,6 +183,13 @@ function Gaps({ live, device, gaps }: { live: Live; device: string; gaps: Device
           </tr>
         );
       })}
+      {gaps_left_out > 0 && (
+        <tr>
+          <td colSpan={5} class="wraps dim">
+            and {counted(gaps_left_out, "earlier gap")} of the streams that had most. The show log has them all.
+          </td>
+        </tr>
+      )}
     </table>
   );
 }
@@ -178,6 +207,7 @@ export function DevicePage({ live, device }: { live: Live; device: Device }) {
   const clock = live.telemetry.clocks[name];
   const mute = muteOf(live, { receiver: name, output: 1, channels: outputs });
   const sends = live.plant.show.streams.filter((stream) => stream.sender === name).map((stream) => stream.name);
+  const outage = outagesOf(name, live).find((alarm) => !live.alarms.includes(alarm));
   const alarms = live.alarms.filter((alarm) => alarm.receivers.includes(name) || alarm.nodes.includes(name));
   return (
     <div class="stack">
@@ -232,6 +262,13 @@ export function DevicePage({ live, device }: { live: Live; device: Device }) {
             <State tone={alarm.severity}>{alarm.title}</State>
           </a>
         ))}
+        {outage && (
+          <a class="concern" id="outage" href="#alarms">
+            <State tone="warning">
+              It was not heard for about {lasted(outage.lasted_s + 1)} at {timeOfDay(outage.raised)}. If it restarted, its counts began again.
+            </State>
+          </a>
+        )}
       </section>
       {audioSentBy(live, name).length > 0 && <Inputs live={live} device={name} />}
       {routes.length > 0 && (
@@ -252,7 +289,7 @@ export function DevicePage({ live, device }: { live: Live; device: Device }) {
       {detail && outputs > 0 && (
         <section class="card">
           <h2>Gaps</h2>
-          <Gaps live={live} device={name} gaps={detail.gaps} />
+          <Gaps live={live} device={name} detail={detail} />
         </section>
       )}
       <Labels live={live} device={live.plant.devices.get(name)!} />

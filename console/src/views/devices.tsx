@@ -2,8 +2,9 @@
 import { useEffect, useState } from "preact/hooks";
 import { tonesOfHosts } from "../faults";
 import { Live } from "../live";
+import { mutesAt } from "../mutes";
 import { CableState, ClockState } from "../parts/host_states";
-import { Icon, Net, State } from "../parts/marks";
+import { Icon, Muted, Net, State } from "../parts/marks";
 import { groupBy } from "../plant";
 import { Tone, toneOfStanding, worstFirst } from "../tones";
 import { Device, networks, Route } from "../types";
@@ -50,6 +51,7 @@ function Table({ live, listed, toneOf }: Listing) {
             <a href={pageOf(name)}>
               <Icon tone={toneOf(name)} />
               {name}
+              <Muted words={mutesAt(live, [name])} />
             </a>
           </td>
           <td class="spare dim">{zone ? `${spaced(kind)}, ${zone}` : spaced(kind)}</td>
@@ -77,7 +79,7 @@ function Table({ live, listed, toneOf }: Listing) {
   );
 }
 
-function List({ listed, toneOf, chosen }: Omit<Listing, "live"> & { chosen: string }) {
+function List({ live, listed, toneOf, chosen }: Listing & { chosen: string }) {
   useEffect(() => document.querySelector("aside [aria-current]")?.scrollIntoView({ block: "nearest" }), [chosen]);
   return (
     <nav>
@@ -85,6 +87,7 @@ function List({ listed, toneOf, chosen }: Omit<Listing, "live"> & { chosen: stri
         <a key={name} href={pageOf(name)} aria-current={name === chosen ? "page" : undefined}>
           <Icon tone={toneOf(name)} />
           {name}
+          <Muted words={mutesAt(live, [name])} />
         </a>
       ))}
     </nav>
@@ -114,7 +117,7 @@ export function Devices({ live, subject }: { live: Live; subject?: string }) {
     <>
       <aside class="card">
         {finder}
-        <List listed={listed} toneOf={toneOf} chosen={chosen.name} />
+        <List live={live} listed={listed} toneOf={toneOf} chosen={chosen.name} />
       </aside>
       <DevicePage key={chosen.name} live={live} device={chosen} />
     </>

@@ -19,9 +19,11 @@ export function Labelled({ labels = [], first, count }: { labels?: string[]; fir
 
 function Label({ place, text, changes }: { place: Place; text: string; changes: Changes }) {
   const [draft, setDraft] = useState<string | null>(null);
+  const [refused, setRefused] = useState<string | null>(null);
   const where = `${place.name} ${place.kind} ${place.number}`;
   const save = async (typed: string) => {
-    await changes.send({ label: `Label ${where}`, topic: "labels", path: "/labels", body: { labels: [{ ...place, text: typed }] } });
+    const outcome = await changes.send({ label: `Label ${where}`, topic: "labels", path: "/labels", body: { labels: [{ ...place, text: typed }] } });
+    if (outcome !== "acknowledged") return setRefused(typed);
     setDraft((now) => (now === typed ? null : now));
   };
   return (
@@ -30,10 +32,12 @@ function Label({ place, text, changes }: { place: Place; text: string; changes: 
       <input
         dir="auto"
         aria-label={where}
+        aria-invalid={draft !== null && draft === refused}
         value={draft ?? text}
         onInput={(event) => setDraft(event.currentTarget.value)}
         onChange={(event) => save(event.currentTarget.value)}
       />
+      {draft !== null && draft === refused && <small>Not saved: it is {text ? `“${text}”` : "blank"}</small>}
     </label>
   );
 }

@@ -8,7 +8,7 @@ import { mutePending } from "../mutes";
 import { State } from "../parts/marks";
 import { Output } from "../types";
 import { counted, pageOf, samplesIn } from "../words";
-import { Meaning, meaningsOf, ofReceivers, patternFor, Place } from "./output_search";
+import { meaningsOf, ofReceivers, patternFor, Place } from "./output_search";
 import { anyOutputs, Change, Changes, useChanges } from "./patch/changes";
 import { Confirmation } from "./patch/confirmation";
 
@@ -136,7 +136,7 @@ function OutputList({ live, subject, isOfMutes }: { live: Live; subject?: string
   const setBy = ({ body }: Change) => ((body as { edits?: Place[] }).edits ?? [body as Place]).flatMap((it) => outputsAt(it, live));
   const changes: Changes = { ...usual, send: (change) => usual.send({ ...change, isLeaderless: live.onlyMutes, sets: setBy(change) }) };
   const [search, setSearch] = useState<string | null>(null);
-  const [chosen, setChosen] = useState<Meaning["kind"] | null>(null);
+  const [chosen, setChosen] = useState<string | null>(null);
   const [onlyMuted, setOnlyMuted] = useState(isOfMutes);
   const [rows, setRows] = useState(rowsInPage);
   const [asking, setAsking] = useState<"Mute" | "Unmute" | null>(null);
@@ -144,7 +144,7 @@ function OutputList({ live, subject, isOfMutes }: { live: Live; subject?: string
   const byName = ofReceivers(search === null ? subject ?? "*" : patternFor(words!));
   const named = useOutputs(words ? `limit=0&${byName.query}` : null, changes);
   const meanings = words ? meaningsOf(words, live, named?.total !== 0) : [byName];
-  const meaning = meanings.find(({ kind }) => kind === chosen) ?? meanings[0];
+  const meaning = meanings.find(({ name }) => name === chosen) ?? meanings[0];
   const listed = useOutputs(`limit=${rows}&${meaning.query}${onlyMuted ? "&muted=true" : ""}`, changes);
   const places = meaning.places ?? (listed?.outputs ?? []).map(({ receiver, output }) => ({ receiver, output }));
   const canSet = places.length > 0 && (!!meaning.places || places.length === listed?.total);
@@ -185,7 +185,7 @@ function OutputList({ live, subject, isOfMutes }: { live: Live; subject?: string
         </button>
         {meanings.length > 1 &&
           meanings.map((each) => (
-            <button aria-pressed={each === meaning} onClick={() => (setChosen(each.kind), setAsking(null))}>
+            <button aria-pressed={each === meaning} onClick={() => (setChosen(each.name), setAsking(null))}>
               {each.name}
             </button>
           ))}

@@ -91,6 +91,7 @@ function Hosts({ live, hosts, toneOf }: { live: Live; hosts: Node[]; toneOf: (ho
   return (
     <>
       {named.length > 0 && chips(named.slice(0, mostNamedAmongTiles))}
+      {named.length > mostNamedAmongTiles && <small>and {named.length - mostNamedAmongTiles} more at fault</small>}
       <div class="tiles">
         {hosts.map((host) => {
           const tone = toneOf(host.name);

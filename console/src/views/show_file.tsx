@@ -130,10 +130,6 @@ function Comparison({ live, changes }: { live: Live; changes: Changes }) {
             {diff.changes.length > 0 && <span class="dim">Everything else plays on without a gap.</span>}
           </h2>
           <Differences id="differences" changes={diff.changes} />
-          {diff.live_differences.length > 0 && (
-            <State tone="warning">The live patch differs from the file here, and an apply leaves that alone.</State>
-          )}
-          <Differences id="live-differences" changes={diff.live_differences} />
         </section>
       )}
       {diff && removals > 0 && (
@@ -158,6 +154,14 @@ function Comparison({ live, changes }: { live: Live; changes: Changes }) {
           </button>
           <button onClick={() => setChosen(null)}>Cancel</button>
         </div>
+      )}
+      {diff && diff.live_differences.length > 0 && (
+        <details class="card" open={diff.changes.length === 0}>
+          <summary>
+            The live patch differs from the file in {counted(diff.live_differences.length, "place")}. An apply makes none of these changes.
+          </summary>
+          <Differences id="live-differences" changes={diff.live_differences} />
+        </details>
       )}
     </fieldset>
   );

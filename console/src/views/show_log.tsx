@@ -67,12 +67,13 @@ function happeningsOf(entries: Entry[], run: number): Line[] {
 function linesOf(runs: Entry[][], requests: Request[]): Line[] {
   const firstRuns = new Map(runs.flatMap((entries, run) => entries.map(({ id }) => [id, run] as const)).reverse());
   let run = 0;
-  const changes = requests.map(({ id, time, who, what, outcome }) => {
+  const changes = requests.map(({ id, time, who, what, outcome, reason }) => {
     // The entries lack a request that is older than they are, or that another controller took.
     const reaches = (entries: Entry[], i: number) => i >= run && entries.some((it) => (it.time ?? "") >= (time ?? ""));
     const found = firstRuns.get(id) ?? runs.findIndex(reaches);
     run = found < 0 ? runs.length - 1 : found;
-    return { run, time: time ?? "", tone: toneOfOutcome(outcome), words: `${who || "Somebody"}: ${what}: ${outcome}` };
+    const words = `${who || "Somebody"}: ${what}: ${outcome}${reason && `, ${reason}`}`;
+    return { run, time: time ?? "", tone: toneOfOutcome(outcome), words };
   });
   const lines = [...runs.flatMap(happeningsOf), ...changes];
   return lines.sort((one, other) => one.run - other.run || one.time.localeCompare(other.time));
@@ -109,7 +110,7 @@ export function ShowLog() {
   return (
     <section class="card" id="show-log">
       <h2>
-        Show log<span class="dim">It outlives the controller. The latest is first.</span>
+        Show log<span class="dim">Only its end, the latest first. It outlives the controller.</span>
       </h2>
       <table class="list">
         {withoutRepeats(linesOf(runs, requests?.entries ?? []))

@@ -3,10 +3,11 @@ import { useMemo, useState } from "preact/hooks";
 import { usePoll } from "../../api";
 import { faultOfHost, faultOfSwitch, faultOnCable, isBeyondBreak, tonesOfHosts } from "../../faults";
 import { Live } from "../../live";
-import { Icon, Net, State } from "../../parts/marks";
+import { mutesAt } from "../../mutes";
+import { Icon, Muted, Net, State } from "../../parts/marks";
 import { Tone } from "../../tones";
 import { Network, networks, Node } from "../../types";
-import { matches } from "../../words";
+import { counted, matches } from "../../words";
 import { Alternatives, Answer, Choice, Forecast, powerOff, powerOffZone, tonesForeseen, unplug } from "./forecast";
 import { layoutOf, Place, Row } from "./layout";
 
@@ -85,16 +86,23 @@ function Host({ context, name, named }: { context: Context; name: string; named:
       {tone !== "good" && <Icon tone={tone} />}
       {named && name}
       {fault && `: ${fault[1]}`}
+      {named && <Muted words={mutesAt(context.live, [name])} />}
     </button>
   );
 }
+
+/** An alarm may name a node, or one of its cables. */
+const isCalled = ({ plant }: Live, search: string, node: string) =>
+  [node, ...networks.map((network) => plant.uplink(node, network)?.name ?? "")].some((name) => matches(search, name));
 
 function Rack({ context, row }: { context: Context; row: Row }) {
   const { live, search, chosen, toneOf } = context;
   const isSmall = live.plant.topology.nodes.length <= mostNamed;
   const atFault = row.hosts.filter(({ name }) => toneOf(name) !== "good" && faultOfHost(live, name));
   const isNotable = (host: Node) =>
-    search ? matches(search, host.name) : chosen.some(({ node }) => node === host.name) || (atFault.length <= 3 && atFault.includes(host));
+    search ? isCalled(live, search, host.name) : chosen.some(({ node }) => node === host.name) || (atFault.length <= 3 && atFault.includes(host));
+  const named = isSmall ? row.hosts : row.hosts.filter(isNotable);
+  const unnamed = isSmall ? 0 : named.length - mostNamedInRow;
   const hosts = (some: Node[], named: boolean) =>
     some.map(({ name }) => <Host key={name} context={context} name={name} named={named} />);
   return (
@@ -106,7 +114,9 @@ function Rack({ context, row }: { context: Context; row: Row }) {
           const fault = row[network] && faultOfSwitch(live, row[network]!, network);
           return fault && <State tone={fault[0]}>{`${network} ${fault[1]}`}</State>;
         })}
-        {hosts(isSmall ? row.hosts : row.hosts.filter(isNotable).slice(0, mostNamedInRow), true)}
+        {hosts(isSmall ? named : named.slice(0, mostNamedInRow), true)}
+        {unnamed > 0 && <span class="dim">and {unnamed} more</span>}
+        {!isSmall && <Muted words={mutesAt(live, row.hosts.map(({ name }) => name), (outputs) => counted(outputs, "output"))} />}
       </div>
     </div>
   );
@@ -115,7 +125,7 @@ function Rack({ context, row }: { context: Context; row: Row }) {
 function Trees({ context }: { context: Context }) {
   const { live, search } = context;
   const { rows, places, columns } = useMemo(() => layoutOf(live.plant), [live.plant]);
-  const isSought = (row: Row) => [row, ...row.hosts].some(({ name }) => matches(search, name));
+  const isSought = (row: Row) => [row.name, row.red, row.blue, ...row.hosts.map(({ name }) => name)].some((name) => name && isCalled(live, search, name));
   return (
     <section id="trees" class="card" style={{ "--columns": `${columns}` }}>
       {rows.map(
@@ -152,7 +162,7 @@ export function SiteMap({ live }: { live: Live }) {
         <div class="bar">
           <input
             type="search"
-            placeholder="Find a switch or a device"
+            placeholder="Switch, cable or device"
             aria-label="Find a switch or a device"
             value={search}
             onInput={(typed) => setSearch(typed.currentTarget.value)}

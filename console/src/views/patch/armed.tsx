@@ -16,6 +16,7 @@ interface ArmedChange {
   armed: string[];
   unconfirmed: string[];
   withdrawing: string[];
+  obstacles: string[];
 }
 
 const someOf = (names: string[]) => (names.length > 3 ? counted(names.length, "receiver") : names.join(", "));
@@ -49,6 +50,12 @@ export function Armed({ live, changes }: { live: Live; changes: Changes }) {
                 <b>{change.what}</b>
                 <small>{[when(change), change.who].filter(Boolean).join(" · ")}</small>
                 <Standing change={change} />
+                {change.obstacles.length > 0 && (
+                  <State tone="warning">
+                    It will not switch in full: {change.obstacles[0]}
+                    {change.obstacles.length > 1 && `. Likewise at ${counted(change.obstacles.length - 1, "more receiver")}`}
+                  </State>
+                )}
               </div>
               {change.withdrawing.length === 0 && (
                 <button onClick={() => (changes.clearNews(), setChosen(change.id))}>Withdraw</button>

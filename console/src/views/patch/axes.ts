@@ -1,4 +1,5 @@
 // The matrix's rows and columns, each an outline of zone, device or stream, and channel; and the routes in each cell.
+import { mutePending } from "../../mutes";
 import { groupBy } from "../../plant";
 import { Route } from "../../types";
 
@@ -9,6 +10,8 @@ export interface Member {
   labels?: string[];
   /** Of a receiver, so that each output can say what feeds it. */
   routes?: Route[];
+  /** Of a receiver: how those outputs are muted, in words. */
+  muteOf?: (output: number, channels: number) => string;
 }
 
 export interface Line {
@@ -19,6 +22,12 @@ export interface Line {
   open?: boolean;
   name?: string;
   channel?: number;
+  /** Whether any of its outputs is muted, or is to be. */
+  mute?: "muted" | "pending";
+}
+
+function muteAmong(words: (string | undefined)[]): Line["mute"] {
+  return words.some((it) => it?.endsWith(mutePending)) ? "pending" : words.some(Boolean) ? "muted" : undefined;
 }
 
 function feedOf(output: number, routes: Route[] = []) {
@@ -34,7 +43,8 @@ export class Axis {
   constructor(members: Member[], isOpen: (key: string, depth: number) => boolean, noun: string) {
     for (const [group, inside] of groupBy(members, (member) => member.group)) {
       const open = isOpen(`zone ${group}`, 0);
-      this.lines.push({ key: `zone ${group}`, label: `${group} (${inside.length})`, depth: 0, open });
+      const mute = open ? undefined : muteAmong(inside.map((it) => it.muteOf?.(1, it.channels)));
+      this.lines.push({ key: `zone ${group}`, label: `${group} (${inside.length})`, depth: 0, open, mute });
       for (const member of inside) {
         this.homes.set(member.name, this.lines.length - (open ? 0 : 1));
         if (open) this.add(member, isOpen(member.name, 1), noun);
@@ -42,12 +52,12 @@ export class Axis {
     }
   }
 
-  private add({ name, channels, routes, labels }: Member, open: boolean, noun: string) {
-    this.lines.push({ key: name, label: name, depth: 1, name, open: channels > 1 ? open : undefined });
+  private add({ name, channels, routes, labels, muteOf }: Member, open: boolean, noun: string) {
+    this.lines.push({ key: name, label: name, depth: 1, name, open: channels > 1 ? open : undefined, mute: muteAmong([muteOf?.(1, channels)]) });
     for (let channel = 1; open && channels > 1 && channel <= channels; ++channel) {
       const words = [labels?.[channel - 1], feedOf(channel, routes)].filter(Boolean);
       const label = words.length > 0 ? [channel, ...words].join(" ") : `${noun} ${channel}`;
-      this.lines.push({ key: `${name} ${channel}`, label, depth: 2, name, channel });
+      this.lines.push({ key: `${name} ${channel}`, label, depth: 2, name, channel, mute: muteAmong([muteOf?.(channel, 1)]) });
     }
   }
 

@@ -4,6 +4,8 @@ import { ask, otherControllers, pause, Refusal } from "../../api";
 import { Tone, toneOfOutcome } from "../../tones";
 import { Feed, Health, Output, Outputs, Reply, Route, Show } from "../../types";
 import { noteUnfinished } from "../../unfinished";
+import { someOf } from "../../words";
+import { sparingLocks } from "./spare_locks";
 
 /** The view that shows a change's news, besides those that show all. */
 export type Topic = "show" | "labels" | "feeds" | "boxes" | "sheet" | "backup";
@@ -67,7 +69,7 @@ async function feedsOn(touches: Outputs[]): Promise<Feed[]> {
   return routes
     .filter((route) => touches.some((outputs) => overlap(route, outputs)))
     .map(({ standing: _, reason: __, on_backup: ___, unselected_arriving: ____, ...feed }) => feed)
-    .map(({ channel_labels: _, output_labels: __, ...feed }) => feed);
+    .map(({ channel_labels: _, output_labels: __, untaken: ___, ...feed }) => feed);
 }
 
 interface ShowFacts {
@@ -99,7 +101,7 @@ async function outputsOn(touches: Outputs[]) {
   return outputs.filter((output) => touches.some((each) => isOn(output, each)));
 }
 
-const delaysOn = async (touches: Outputs[]) => (await outputsOn(touches)).map((it) => it.delay_samples).join();
+const delaysOf = (outputs: Output[]) => outputs.map((it) => it.delay_samples).join();
 
 const ownIds = new Set<string>();
 const freshId = () => [...crypto.getRandomValues(new Uint32Array(3))].map((part) => part.toString(36)).join("");
@@ -107,6 +109,9 @@ const freshId = () => [...crypto.getRandomValues(new Uint32Array(3))].map((part)
 /** A change that has no outcome yet. It is not `accepted` again after a failure, in which the controller may lose it. */
 interface Open {
   change: Change;
+  id?: string;
+  /** The last that was reported. */
+  outcome?: string;
   /** By `performance.now()`. */
   givenAt: number;
   emergency: boolean;
@@ -117,17 +122,28 @@ interface Open {
   acceptedUnder?: string;
   /** The controller's last answer was that it cannot take it yet. */
   isPutOff?: boolean;
-  /** What the leader last said that it waits for, and how often in a row it has said that it waits. */
-  wait?: { why: string; code?: string; receivers: string[]; times: number };
+  /** What it waits for, how often it has been found waiting, and how often in a row the leader has said why. */
+  wait?: { why: string; code?: string; receivers: string[]; times: number; timesExplained: number };
   /** The boxes that the operator has named as switched off. */
   switchedOff?: string[];
   /** The unheard receivers whose routes the operator lets it remove unseen. */
   mayRemove?: string[];
   isGivenUp?: boolean;
+  /** The person who made it has left. */
+  isAbandoned?: boolean;
 }
 
 /** In the order in which the operator made them. */
 const open: Open[] = [];
+
+export const isOpenHere = (id: string) => open.some((it) => it.id === id);
+const noteOpen = () => noteUnfinished(open.filter((it) => !it.accepted && !it.isAbandoned).map((it) => it.change.label));
+
+/** Nothing more is sent, shown or undone of what has been asked for so far. */
+export function abandonChanges() {
+  for (const each of open) each.isAbandoned = each.isGivenUp = true;
+  Object.assign(desk, { emergency: false, done: [], news: null });
+}
 
 const isApply = ({ path }: Change) => /^\/(show|sheet|restore|labels|streams\/.*)$/.test(path);
 const editsTheShow = (change: Change) => isApply(change) || change.path.startsWith("/boxes/");
@@ -161,26 +177,35 @@ const holdsUpAMute = (mine: Open) => open.some((it) => isMute(it.change) && ahea
 
 /** The controller takes changes in the order in which they reach it, so a later one must not get there first. */
 async function awaitTurn(mine: Open) {
-  while (mustWait(mine) && !holdsUpAMute(mine)) await pause(50);
+  for (let pauses = 1; mustWait(mine) && !holdsUpAMute(mine) && (!mine.isGivenUp || mine.accepted); ++pauses) {
+    await pause(50);
+    if (pauses % 20 === 0) noteWait(mine, "an earlier change must go first");
+  }
 }
 
 async function inTurn(change: Change, work: (mine: Open) => Promise<unknown>) {
-  const mine = { change, givenAt: performance.now(), emergency: desk.emergency, accepted: false };
+  const mine: Open = { change, givenAt: performance.now(), emergency: desk.emergency, accepted: false };
   desk.emergency = false;
   open.push(mine);
-  noteUnfinished(open.map((it) => it.change.label));
+  noteOpen();
   try {
     tell(change.label, "pending", mustWait(mine) ? "it waits for an earlier change" : "", change.topic);
     await awaitTurn(mine);
     await work(mine);
+    return mine.outcome;
   } finally {
     open.splice(open.indexOf(mine), 1);
-    noteUnfinished(open.map((it) => it.change.label));
+    noteOpen();
+    redraw();
   }
 }
 
-const noteWait = (mine: Open, why: string, receivers: string[] = [], code?: string) =>
-  (mine.wait = { why, code, receivers, times: (mine.wait?.times ?? 0) + 1 });
+/** `receivers` is given if the leader has said `why`. */
+function noteWait(mine: Open, why: string, receivers?: string[], code?: string) {
+  const { times = 0, timesExplained = 0 } = mine.wait ?? {};
+  mine.wait = { why, code, receivers: receivers ?? [], times: times + 1, timesExplained: receivers ? timesExplained + 1 : 0 };
+  redraw();
+}
 
 /** A new leader needs a moment to hear the plant, and nobody should be asked meanwhile. */
 const timesOfALongWait = 4;
@@ -189,12 +214,15 @@ const timesOfALongWait = 4;
 function longWaits() {
   return open.flatMap((mine) => {
     const { change, wait, accepted, switchedOff = [] } = mine;
-    if (!wait || mine.isGivenUp || wait.times < timesOfALongWait) return [];
+    if (!wait || mine.isAbandoned || (mine.isGivenUp && !accepted) || wait.times < timesOfALongWait) return [];
     return {
       ...wait,
       label: change.label,
       switchedOff,
-      nameAsOff: editsTheShow(change) ? (boxes: string[]) => ((mine.switchedOff = [...switchedOff, ...boxes]), redraw()) : null,
+      nameAsOff:
+        editsTheShow(change) && wait.timesExplained >= timesOfALongWait
+          ? (boxes: string[]) => ((mine.switchedOff = [...switchedOff, ...boxes]), redraw())
+          : null,
       allowRemoval: (boxes: string[]) => (mine.mayRemove = [...(mine.mayRemove ?? []), ...boxes]),
       // The controller goes on with one that it has accepted.
       giveUp: accepted ? null : () => ((mine.isGivenUp = true), redraw()),
@@ -206,13 +234,18 @@ function longWaits() {
 async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>) {
   const { label, topic, path, method = "POST", body, patienceMs } = mine.change;
   const request: { id: string; may_remove?: string[]; [key: string]: unknown } = { id: freshId(), who: "console", emergency: mine.emergency, ...body };
-  ownIds.add(request.id);
+  ownIds.add((mine.id = request.id));
   const turn = ++desk.sending;
-  const report = (outcome: string, reason?: string) =>
-    (turn === desk.sending || outcome !== "pending") && tell(label, outcome, reason, topic);
+  const report = (outcome: string, reason?: string) => {
+    mine.outcome = outcome;
+    noteOpen();
+    if (!mine.isAbandoned && (turn === desk.sending || outcome !== "pending")) tell(label, outcome, reason, topic);
+    redraw();
+  };
   for (report("pending"); ; ) {
     try {
       await awaitTurn(mine);
+      if (mine.isAbandoned) return;
       // With a ticket it may be on its way already, and must get there before the mute.
       if (mustWait(mine) && holdsUpAMute(mine) && !mine.ticket) return report("not sent", "a later mute overtook it");
       if (mine.isGivenUp && !mine.accepted) return report("not acknowledged", `given up: ${mine.wait?.why ?? "no answer"}`);
@@ -229,9 +262,8 @@ async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>)
       onAccepted = undefined;
       mine.accepted = true;
       mine.acceptedUnder = reply.ticket;
-      if (editsTheShow(mine.change))
-        noteWait(mine, reply.reason, reply.receivers.filter((it) => it.outcome === "pending").map((it) => it.receiver));
-      else delete mine.wait;
+      const awaited = editsTheShow(mine.change) ? reply.receivers.filter((it) => it.outcome === "pending") : [];
+      noteWait(mine, reply.reason, awaited.map((it) => it.receiver));
       report(reply.outcome, reply.reason);
       if (reply.outcome !== "pending") return;
     } catch (error) {
@@ -254,7 +286,7 @@ async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>)
       const isExplained = mine.isPutOff && (isApply(mine.change) || (!!present && present === before));
       const why = wasSent || isExplained ? (error as Refusal).message : "the controller is not answering";
       if (isExplained) noteWait(mine, why, [], (error as Refusal).code);
-      else delete mine.wait;
+      else noteWait(mine, why);
       report("pending", `${why}; it will be sent again`);
       await pause(500);
     }
@@ -313,13 +345,17 @@ function send(change: Change) {
     });
     let seen = await look().catch(() => null);
     // The earlier change goes on being sent, so its correction must too.
-    while (!seen && isCorrection) seen = await pause(500).then(look).catch(() => null);
+    while (!seen && isCorrection && !mine.isGivenUp) {
+      noteWait(mine, "the controller is not answering");
+      seen = await pause(500).then(look).catch(() => null);
+    }
+    if (mine.isAbandoned) return;
     if (!seen) return tell(label, "not sent", "the controller is not answering");
     const { show, since, before, outputs } = seen;
     await deliver(mine, async (reply) => {
       // The request or its answer may have been slow. The difference is its own work only if nobody else has patched.
       const after = await feedsOn([...touches, ...before]);
-      const delays = await delaysOn([...touches, ...before]);
+      const delays = delaysOf(await outputsOn([...touches, ...before]));
       const isOwn = !(await isShared(reply, since).catch(() => true));
       if (isRecall(change)) done.recall = { id: reply.id, outputs };
       Object.assign(done, { before, after: isOwn ? after : undefined, delays, show, isKnown: true });
@@ -351,7 +387,16 @@ function partsOf(feed: Feed, now: Feed[]) {
   return parts.reduce((sum, it) => sum + it.channels, 0) === feed.channels ? parts : [];
 }
 
-/** The edits that take a change back, or why there are none. They never overwrite somebody else's later work. */
+/** What `feeds` give one output. */
+function sourceAt(output: Output, feeds: Feed[]) {
+  const feed = feeds.find((it) => isOn(output, it));
+  if (!feed) return null;
+  const channel = (first?: number) => first && first + output.output - feed.output;
+  return JSON.stringify([feed.stream, channel(feed.first_channel), feed.backup, channel(feed.backup_first_channel), feed.delay_samples]);
+}
+
+/** The edits that take a change back, with the locked outputs that they must leave as they are, or why there are none.
+ * They never overwrite somebody else's later work. */
 async function reversalOf(done: Done) {
   if (done.isIrreversible) return "it cannot be taken back";
   const touched = [...done.touches, ...done.before];
@@ -362,7 +407,8 @@ async function reversalOf(done: Done) {
   if (show.names !== done.show?.names) return "a show file has been applied since, with other names";
   if (show.settings !== done.show.settings) return "a show file has been applied since, with other settings";
   if (!done.after) return "another change to that receiver came at the same time";
-  if (JSON.stringify(now) !== JSON.stringify(done.after) || (await delaysOn(touched)) !== done.delays)
+  const outputs = await outputsOn(touched);
+  if (JSON.stringify(now) !== JSON.stringify(done.after) || delaysOf(outputs) !== done.delays)
     return "those outputs have been changed since";
   // Patching again joins the parts that a delay made, but another maker's stream cannot be patched by its name.
   const delayed = gone.filter((feed) => {
@@ -370,11 +416,17 @@ async function reversalOf(done: Done) {
     return length === 1 || (length > 1 && !show.streams.includes(feed.stream));
   });
   const kept = delayed.flatMap((feed) => partsOf(feed, come));
-  return [
+  const whole = [
     ...lacking(come, kept).flatMap((feed) => removalsOf(feed, done.recall?.outputs ?? [])),
     ...lacking(gone, delayed).map((feed) => ({ action: "add", ...feed })),
     ...delayed.map(({ receiver, output, channels, delay_samples }) => ({ action: "delay", receiver, output, channels, delay_samples })),
   ];
+  const locked = outputs.filter((it) => it.locked);
+  const edits = sparingLocks(whole, locked);
+  const differing = outputs.filter((it) => sourceAt(it, done.before) !== sourceAt(it, now));
+  const leftOut = someOf(differing.filter((it) => it.locked).map((it) => `${it.receiver}:${it.output}`));
+  if (leftOut && differing.every((it) => it.locked)) return `it changed only what is now locked: ${leftOut}`;
+  return edits.length > 0 ? { edits, leftOut } : "there is nothing to take back";
 }
 
 const undoable = (): Done | undefined => desk.done.filter((done) => done.undo !== "under way").pop();
@@ -389,8 +441,11 @@ async function undo() {
   await inTurn({ label, path: "/routes", touches: [...last.touches, ...last.before] }, async (mine) => {
     while (!last.isKnown || undosAhead.some((done) => done.undo === "under way")) await pause(50);
     if (undosAhead.some((done) => done.undo === "declined")) return delete last.undo;
-    const edits = await reversalOf(last).catch(() => "the controller is not answering");
-    if (typeof edits === "string") return tell(label, "not sent", edits);
+    const reversal = await reversalOf(last).catch(() => "the controller is not answering");
+    if (mine.isAbandoned) return;
+    if (typeof reversal === "string") return tell(label, "not sent", reversal);
+    const { edits, leftOut } = reversal;
+    if (leftOut) mine.change.label += `, but for the locked ${leftOut}`;
     mine.change.body = { edits, together: true, ...(last.recall && { id: `${freshId()}-undoes-${last.recall.id}` }) };
     await deliver(mine, async () => (delete last.undo, unlist(last)));
   });

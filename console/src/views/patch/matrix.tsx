@@ -81,8 +81,8 @@ export function Matrix({ grid, whenEmpty, row, column, onChoose, onToggle, onEnt
         rows[within(row + move[0], 0, rows.length - 1)],
         columns[within(column + move[1], 0, columns.length - 1)],
       );
-    else if (event.key === "r" && rows[row]) onToggle("rows", rows[row]);
-    else if (event.key === "s" && columns[column]) onToggle("columns", columns[column]);
+    else if (event.key.toLowerCase() === "r" && rows[row]) onToggle("rows", rows[row]);
+    else if (event.key.toLowerCase() === "s" && columns[column]) onToggle("columns", columns[column]);
     else if (event.key === "Enter") onEnter();
     else return;
     event.preventDefault();

@@ -1,6 +1,7 @@
 // Which receivers and streams the matrix shows: what is searched for, and what has been opened.
 import { useMemo, useState } from "preact/hooks";
 import { Live } from "../../live";
+import { muteOf } from "../../mutes";
 import { groupBy } from "../../plant";
 import { Stream } from "../../types";
 import { matches } from "../../words";
@@ -38,7 +39,8 @@ export type Outline = ReturnType<typeof useOutline>;
 
 const namesOf = (members: Member[]) => new Set(members.map(({ name }) => name));
 
-function membersOf({ plant, routes }: Live, streams: Stream[], searches: string[], only: Only): Member[][] {
+function membersOf(live: Live, streams: Stream[], searches: string[], only: Only): Member[][] {
+  const { plant, routes } = live;
   const groupOf = (sender: string) => (sender ? plant.zoneOf(sender) : "other gear");
   const fed = groupBy(routes, (route) => route.receiver);
   const found = [
@@ -48,6 +50,7 @@ function membersOf({ plant, routes }: Live, streams: Stream[], searches: string[
       group: plant.zoneOf(name),
       channels: outputs,
       routes: fed.get(name),
+      muteOf: (output: number, channels: number) => muteOf(live, { receiver: name, output, channels }),
     })),
     streams.map(({ name, sender, channels, labels }) => ({ name, group: groupOf(sender), channels, labels })),
   ].map((all, axis) =>
@@ -68,7 +71,7 @@ export function useOutlines(live: Live, sources: Map<string, Stream>, only: Only
   const [columnSearch, setColumnSearch] = useState("");
   const [receivers, streams] = useMemo(
     () => membersOf(live, [...sources.values()], [rowSearch, columnSearch], only),
-    [sources, only, live.routes, rowSearch, columnSearch],
+    [sources, only, live.routes, rowSearch, columnSearch, JSON.stringify([live.telemetry.muted, live.telemetry.pending_mutes])],
   );
   const sought = only === "ailing" || (only !== null && rowSearch + columnSearch !== "");
   return {

@@ -63,14 +63,26 @@ function mark(pen: Pen, routes: Set<Route>, x: number, y: number, isSummary: boo
   pen.restore();
 }
 
+/** At the end of a label of that `length`. Returns its width. */
+function muteMark(pen: Pen, mute: NonNullable<Line["mute"]>, length: number) {
+  const word = mute === "pending" ? "mute?" : "mute";
+  pen.font = `bold 12px ${ink("font")}`;
+  const width = pen.measureText(word).width + 8;
+  fill(pen, mute === "pending" ? "pending" : "failing", length - width - 2, 8, width, cell - 15);
+  pen.fillStyle = ink("page");
+  pen.fillText(word, length - width + 2, cell / 2 + 1);
+  return width;
+}
+
 /** Along the x axis from the origin, once that is turned by `turn`. The arrow stays upright. */
 function label(pen: Pen, line: Line, length: number, chosen: boolean, turn = 0) {
   pen.rotate(turn);
   fill(pen, chosen ? "chosen" : line.depth === 0 ? "raised" : "card", 0, 1, length, cell - 1);
   const indent = 14 + 12 * line.depth;
+  const room = length - (line.mute ? muteMark(pen, line.mute, length) : 0);
   pen.fillStyle = ink(line.depth === 2 && !chosen ? "dim" : "text");
   pen.font = `${line.depth === 0 ? "bold " : ""}15px ${ink("font")}`;
-  pen.fillText(line.label, indent + 12, cell / 2 + 1, length - indent - 16);
+  pen.fillText(line.label, indent + 12, cell / 2 + 1, room - indent - 16);
   if (line.open === undefined) return;
   pen.translate(indent, cell / 2);
   pen.rotate(-turn);
