@@ -42,6 +42,12 @@ class Outages {
     });
   }
 
+  bool has_witness(const Break& found) const {
+    return std::ranges::any_of(found.links, [&](LinkId link) {
+      return !out_[show_.links[link].upper.node] || !out_[show_.links[link].lower.node];
+    });
+  }
+
   /// Those of a zone's nodes that a loss of power has taken. Empty unless that is the best explanation.
   std::vector<NodeId> unpowered(std::span<const NodeId> zone) const {
     std::vector<NodeId> out;
@@ -130,8 +136,11 @@ std::vector<Break> merged_by_zone(const show::Show& show, NodeId home, const Hea
       return std::ranges::all_of(found.links, [&](LinkId link) { return links.contains(link); });
     };
     outage.links.assign(links.begin(), links.end());
-    // A zone that explains no break is only beyond one.
-    if (std::erase_if(breaks, is_explained) > 0) merged.push_back(std::move(outage));
+    // A zone that explains no break which is seen from outside is only beyond one.
+    const bool is_seen =
+        std::ranges::any_of(breaks, [&](const Break& it) { return is_explained(it) && outages.has_witness(it); });
+    std::erase_if(breaks, is_explained);
+    if (is_seen) merged.push_back(std::move(outage));
   }
   merged.insert(merged.end(), breaks.begin(), breaks.end());
   return merged;

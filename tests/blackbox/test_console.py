@@ -5,6 +5,7 @@ from browser import Keys, chromium
 from live import WALL_CLOCK, eventually, now, rig_module, running, sleep
 from patching import Api, add, playing
 from product import as_file, corvane
+from test_console_handling import BE_PATIENT
 
 pytestmark = rig_module("console")
 
@@ -58,7 +59,7 @@ def page(house, url):
     page = house[1]
     page.open(url, OPERATOR)
     page.find("main > *")
-    page.run("localStorage.clear()")
+    page.run("localStorage.clear();" + BE_PATIENT)
     yield page
     complaints = [each["message"] for each in page.driver.get_log("browser") if each["source"] != "network"]
     assert not complaints
@@ -358,6 +359,7 @@ def test_undo_does_not_patch_a_stream_that_has_been_given_the_old_ones_name(plan
     api.acknowledged(add("guest", "wedge", channels=1))
     page.open(url, OPERATOR)
     page.find("main > *")
+    page.run(BE_PATIENT)
     page.choose_crosspoint("guest", "wedge")
     page.press("Unpatch output 1")
     page.shows("#news", "acknowledged")
@@ -525,7 +527,8 @@ def test_killing_the_grandmaster_with_a_click_shows_its_successor(plant, page):
     assert plant.status()["grandmaster"] == "gm-backup"
 
 
-def test_without_its_controller_the_page_looks_stale_and_it_recovers_by_itself(plant, page):
+def test_without_its_controller_the_page_looks_stale_and_it_recovers_by_itself(plant, page, url):
+    page.open(url)  # with its usual patience
     page.choose_crosspoint("vocal", "wedge")
     page.run("window.neverReloaded = true")
     began = now()

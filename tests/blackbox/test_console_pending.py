@@ -16,6 +16,15 @@ NOTE_PAINTED_WORDS = """
   window.painted = [];
   CanvasRenderingContext2D.prototype.fillText = function (...all) { return window.painted.push(all[0]), real.apply(this, all); };"""
 
+NOTE_READS_OF_THE_LOG = """
+  const real = window.fetch;
+  window.fetch = (url, options) => ((window.hasReadTheLog ||= url.includes("/log?after=")), real(url, options));"""
+
+CROWD_THE_PAGE = """
+  const add = (to, words) => document.querySelector(to).appendChild(Object.assign(document.createElement("span"), { textContent: words }));
+  const added = [add("#news", "it waits, ".repeat(80)), add("h1", "A long name ".repeat(3)), add("header", "Scene one")];
+  const undo = () => added.forEach((it) => it.remove());"""
+
 LOSE_CHANGES = """
   const real = window.fetch;
   window.fetch = (url, options) => (options?.body && !window.isBack ? Promise.reject(new TypeError("gone")) : real(url, options));"""
@@ -90,6 +99,8 @@ def test_an_armed_patch_says_that_a_lock_will_stop_it(plant, api, page):
 
 
 def test_an_armed_patch_that_a_lock_stopped_says_why_with_every_view(plant, api, page):
+    page.run(NOTE_READS_OF_THE_LOG)
+    page.until(lambda: page.run("return window.hasReadTheLog"))
     arm(plant, api, "soon", "route", "add", "main", "bar-amp:1", "--at", "+12s")
     set_outputs(api, "bar-amp", output=1, locked=True)
     page.shows(".failed-changes", "output 1 of bar-amp is locked", 30)
@@ -183,6 +194,16 @@ def test_a_part_of_a_streams_name_offers_the_outputs_that_play_it(page):
         page.until(lambda listed=listed: page.texts("#outputs td:first-child") == listed)
     page.press("Mute these")
     page.shows(".confirmation", "every output that plays lead-vocal")
+
+
+def test_a_long_reply_or_a_new_count_in_the_header_moves_no_control(page):
+    for width in 1000, 1200, 1440:
+        page.resize(width, 800)
+        for view in "outputs/desk", "patch":
+            page.go(view)
+            page.find("#outputs tr, .scene")
+            places = page.run(PLACES_OF_CONTROLS)
+            assert page.run(CROWD_THE_PAGE + PLACES_OF_CONTROLS.replace("return", "const places =") + "return undo(), places") == places
 
 
 def test_a_phone_on_its_side_has_every_button_and_each_view_begins_at_its_top(page):

@@ -556,6 +556,14 @@ TEST(Alarms, AZoneBeyondTwoBreaksHasNotLostPowerAndItsOwnRoutesAreOnlyUnseen) {
   }
 }
 
+TEST(Alarms, NoBoxBeyondTwoBreaksIsCalledLostWhicheverReportGrowsOldFirst) {
+  for (const int ms : {12'100, 12'200, 12'300, 12'400}) {
+    const std::string events = fmt::format("{}{{ at = '{}ms', do = 'power-off', node = 'core-red' }},", kStageLostBlue, ms);
+    for (const alarms::Alarm& alarm : watch({}, 4s, load_show("shows/club.toml"), events).raised)
+      EXPECT_TRUE(alarm.cause != alarms::Cause::zone_down && alarm.cause != alarms::Cause::node_lost) << ms << alarm.key;
+  }
+}
+
 TEST(Alarms, AKnownCutStaysWhenItsZoneGoesDark) {
   const Night night = watch({"do = 'cut', link = 'stage-red.up', carrier_down = true"}, 10s,
                             load_show("shows/club.toml"), kStageLostBlue);

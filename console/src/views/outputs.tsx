@@ -91,7 +91,8 @@ function Row({ output, changes }: { output: Output; changes: Changes }) {
         {output.label && <small class="wraps" dir="auto"> {output.label}</small>}
       </td>
       <td>
-        {output.stream ?? <span class="dim">no route</span>} <span class="dim">{output.channel}</span>
+        {output.stream ?? <span class="dim">no route</span>}
+        {output.stream && <span class="dim"> {output.channel}</span>}
         {output.channel_label && <small class="wraps" dir="auto"> {output.channel_label}</small>}
         {output.delay_samples > 0 && <span class="dim">, {(output.delay_samples / samplesIn.ms).toFixed(2)} ms</span>}
       </td>

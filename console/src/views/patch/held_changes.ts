@@ -25,8 +25,9 @@ type Log = { entries: Request[]; last: number };
 
 function hasFailed({ outcome, reason, hasWaited, wasArmed }: Held) {
   if (outcome === "refused") return !!(hasWaited || wasArmed);
-  if (!wasArmed) return false;
-  return outcome === "superseded" ? !reason.includes("it was withdrawn") : reason.includes("locked");
+  if (outcome !== "superseded") return !!wasArmed && reason.includes("locked");
+  // Only an armed change meets a lock after it has been accepted.
+  return reason.includes("is locked") || (!!wasArmed && !reason.includes("it was withdrawn"));
 }
 
 class Watch {
@@ -53,12 +54,14 @@ class Watch {
     const unarmed = [...this.pending.values()].filter(({ armedFor }) => !armedFor);
     const oldest = this.last === undefined ? 0 : Math.min(last, ...unarmed.map(({ order }) => order - 1));
     const log = await ask<Log>(`/log?after=${Math.max(oldest, last - mostEntries / 2)}&limit=${mostEntries}`);
+    const isNew = ({ order }: Request) => order > last;
     // A store that was lost counts afresh.
     this.last = log.last < last ? undefined : log.entries[log.entries.length - 1]?.order ?? last;
     for (const entry of log.entries) {
       const held = this.pending.get(entry.id);
       if (held && entry.outcome !== "pending") this.note(held, entry.outcome, entry.reason);
       if (!held && entry.outcome === "pending") this.pending.set(entry.id, { ...entry, rounds: 0 });
+      else if (!held && isNew(entry) && hasFailed({ ...entry, rounds: 0 })) this.failed.push({ ...entry, rounds: 0 });
     }
   }
 
