@@ -37,6 +37,7 @@ A page finds other clients' changes by following the log. A filter for pending e
 ## Wrong guesses about the alarms
 
 - The first fix excused a route for 4.5 s after either end had been found lost. When a zone is cut off, some of its boxes seem lost for one survey, as their last reports and their switch's grow old in turn. All 25 routes were then "failing" again. Only a loss that lasted has an aftermath.
+- Nor is every lost box dead. One whose red link light is on, beyond a cut in blue, comes back when blue is mended, so that cut is still blamed. An older test of shelving caught this.
 - The same moment could raise "Zone has lost power". A zone now needs a break that a node outside it can see.
 
 ## The Undo test that failed under load

@@ -45,6 +45,18 @@ bool hears_nobody(const show::Show& show, const Survey& survey, const Hearsay& h
   });
 }
 
+/// A lost box that lights one port has power, and may well be heard on the other once the way there is mended.
+bool is_only_cut_off(const show::Show& show, const Hearsay& hearsay, const Break& found) {
+  bool has_power = false;
+  bool is_beyond_a_break = false;
+  for (const LinkId link : found.links) {
+    const control::PortReport* port = hearsay.on(show.links[link].upper.node, show.links[link].upper.port);
+    has_power |= port && port->carrier;
+    is_beyond_a_break |= !port;
+  }
+  return found.cause == Cause::node_lost && has_power && is_beyond_a_break;
+}
+
 const char* advice_on_deafness(const Survey& survey) {
   if (has_trouble(survey, control::Trouble::Kind::wrong_key))
     return "Messages come, but with another key. Check its key file.";
@@ -137,7 +149,9 @@ Verdict Monitor::assess(const Survey& survey, const Hearsay& hearsay, Duration n
   mark_breaks(breaks, now);
   const std::vector<Break> merged =
       merged_by_zone(show_, home_, hearsay, breaks, [&](LinkId link) { return broken_for(link).value_or(0s); });
-  mark_lost_ends(merged, now);
+  std::vector<Break> losses = merged;
+  std::erase_if(losses, [&](const Break& found) { return is_only_cut_off(show_, hearsay, found); });
+  mark_lost_ends(losses, now);
   mark_feeds(show_, hearsay, traces_);
   const timing::ClockIdentity leader = most_followed_clock(show_, hearsay);
   const Scene scene{show_, home_, hearsay, traces_, grandmaster_with(show_, leader), is_foreign_clock(show_, leader)};

@@ -558,9 +558,11 @@ TEST(Alarms, AZoneBeyondTwoBreaksHasNotLostPowerAndItsOwnRoutesAreOnlyUnseen) {
 
 TEST(Alarms, NoBoxBeyondTwoBreaksIsCalledLostWhicheverReportGrowsOldFirst) {
   for (const int ms : {12'100, 12'200, 12'300, 12'400}) {
-    const std::string events = fmt::format("{}{{ at = '{}ms', do = 'power-off', node = 'core-red' }},", kStageLostBlue, ms);
+    const std::string events =
+        fmt::format("{}{{ at = '{}ms', do = 'power-off', node = 'core-red' }},", kStageLostBlue, ms);
     for (const alarms::Alarm& alarm : watch({}, 4s, load_show("shows/club.toml"), events).raised)
-      EXPECT_TRUE(alarm.cause != alarms::Cause::zone_down && alarm.cause != alarms::Cause::node_lost) << ms << alarm.key;
+      EXPECT_TRUE(alarm.cause != alarms::Cause::zone_down && alarm.cause != alarms::Cause::node_lost)
+          << ms << alarm.key;
   }
 }
 
