@@ -120,7 +120,7 @@ bool is_cut_flac(const std::filesystem::path& path, SndfileHandle& sound, bool h
 /// Where the chunk of that `name` ends in a WAV or an AIFF. Nothing if it was written to a pipe, which leaves a count
 /// of zero, or one near the largest that 31 or 32 bits can hold.
 std::optional<std::uint64_t> end_of_chunk(RawFile& file, std::uint64_t start, std::string_view name) {
-  constexpr std::uint64_t kNear = 1 << 24;
+  constexpr std::uint64_t kNear = 1 << 25;  // SoX's AIFF has the whole frames that fit in 0x7f000000 bytes
   const bool is_little = file.text(start, 4) == "RIFF";
   for (std::uint64_t at = start + 12, size = 0; at < file.size(); at += 8 + size + size % 2) {
     size = is_little ? file.little_endian(at + 4, 4) : file.big_endian(at + 4);

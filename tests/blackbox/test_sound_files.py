@@ -85,6 +85,16 @@ def test_a_file_that_was_written_to_a_pipe_is_not_taken_for_one_that_was_cut(tmp
     assert "cut off" not in (complaint(file) or "")
 
 
+@pytest.mark.parametrize("channels", [2, 6, 8, 24])
+def test_an_aiff_that_sox_wrote_to_a_pipe_is_taken(tmp_path, channels):
+    file = export(tmp_path / "a.aiff", f"-t 0.2 -c:a pcm_s24be -af pan={channels}c|c0=c0 -ac {channels}")
+    sound = bytearray(file.read_bytes())
+    at = sound.index(b"SSND") + 4
+    sound[at : at + 4] = (8 + 0x7F000000 - 0x7F000000 % (3 * channels)).to_bytes(4, "big")
+    file.write_bytes(sound)
+    assert complaint(file) is None
+
+
 def test_a_whole_flac_with_a_long_tag_is_taken(tmp_path):
     file = export(tmp_path / "a.flac")
     length = 200_000
