@@ -1,6 +1,7 @@
 #include "media/picture_proof.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "media/raster.hpp"
 #include "wire/raw_video.hpp"
@@ -43,7 +44,13 @@ void PictureProof::note_misfit(const wire::RtpHeader& header) {
 
 void PictureProof::note_step(std::int64_t ticks) {
   const std::int64_t most = kMostFramesAhead * frame_ticks_;
-  ticks_ahead_ = std::clamp(ticks_ahead_ + frame_ticks_ - frame_ticks_ / kTolerance - ticks, -kMostTicksBehind, most);
+  const std::int64_t least = frame_ticks_ - frame_ticks_ / kTolerance;
+  ticks_ahead_ = std::clamp(ticks_ahead_ + least - ticks, -kMostTicksBehind, most);
+  recent_steps_[steps_++ % recent_steps_.size()] = ticks;
+  // Pictures that were held up and stamped in a bunch are soon over, which a wrong rate is not.
+  const bool is_at_its_rate =
+      std::reduce(recent_steps_.begin(), recent_steps_.end()) >= std::ssize(recent_steps_) * least;
+  if (is_at_its_rate) ticks_ahead_ = std::min<std::int64_t>(ticks_ahead_, 0);
   if (ticks_ahead_ == most || (ticks_ahead_ > 0 && state_ == State::unproved)) state_ = State::wrong;
 }
 
@@ -52,6 +59,7 @@ bool PictureProof::bears_out(const wire::RtpPacket& rtp) {
   if (!last_ || last_->ssrc != header.ssrc) {
     state_ = State::unproved;
     last_end_ = ticks_ahead_ = 0;
+    recent_steps_ = {};
     is_spoilt_ = false;
     last_ = header;
   }

@@ -1,6 +1,7 @@
 // Decides whether one leg of a foreign camera has the size, depth and rate that its SDP says.
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "media/stream.hpp"
@@ -42,6 +43,8 @@ class PictureProof {
   std::int64_t last_end_ = 0;     ///< in pixels from the picture's first
   std::int64_t ticks_ahead_ = 0;  ///< by which its recent pictures were stamped sooner than the rate allows
   bool is_spoilt_ = false;        ///< the present picture has shown another format
+  std::array<std::int64_t, 5> recent_steps_{};  ///< in ticks, from each picture to the next
+  std::size_t steps_ = 0;
 };
 
 }  // namespace corvane::media

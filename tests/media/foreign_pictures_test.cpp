@@ -122,6 +122,20 @@ TEST_F(Cameras, ThatLeavePicturesOutAreShownWithGaps) {
   EXPECT_EQ(shown().size(), 24);
 }
 
+TEST_F(Cameras, ThatStampABacklogInABunchAreShownAgainWithinAFewPictures) {
+  patch();
+  for (const Duration stall : {120ms, 700ms, 2000ms}) {
+    next_ += stall;
+    send_for(stall / 40, {.rate = 1000});
+    next_ += 40ms - stall / 40 % 40ms;
+    const SampleTime resumed = sample_at(next_);
+    send_for(2s, {});
+    const auto frames = shown();
+    EXPECT_GE(std::distance(frames.lower_bound(resumed), frames.end()), 44) << stall.count();
+    next_ += 320ms;
+  }
+}
+
 TEST_F(Cameras, WhoseTimestampsJitterAcrossTheEdgeOfAFrameGiveNoFrameOfTwoPictures) {
   patch();
   next_ += 15ms;
