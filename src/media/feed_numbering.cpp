@@ -15,6 +15,12 @@ constexpr double kMostDrift = 0.01;
 
 constexpr std::size_t kProof = samples_in(100ms);
 
+/// A sender whose timestamps are exact for so long does not round them. An error then means that it has left sound out.
+constexpr std::size_t kRoundingLasts = samples_in(1s);
+
+/// In samples. A sender that keeps its time in nanoseconds is no further out, and its packets need no proof.
+constexpr std::int32_t kMostSlightError = 2;
+
 std::int32_t distance(std::uint32_t from, std::uint32_t to) { return static_cast<std::int32_t>(to - from); }
 
 }  // namespace
@@ -35,7 +41,7 @@ FeedNumbering::Verdict FeedNumbering::judge(Leg leg, const Packet& packet) {
     own.is_right = true;
   }
   if (!own.is_right) return {{}, {static_cast<std::uint32_t>(own.end - in_doubt), was_right ? in_doubt : 0}};
-  const Verdict verdict = place(packet, *last, own.is_rounding);
+  const Verdict verdict = place(packet, *last, own);
   own.end = static_cast<std::uint32_t>(*verdict.place + packet.frames);
   return verdict;
 }
@@ -51,9 +57,16 @@ bool FeedNumbering::follows(LegState& leg, const Packet& last, const Packet& pac
     return false;
   }
   leg.frames_in_doubt = error == 0 ? 0 : std::min(leg.frames_in_doubt + last.frames, kProof);
+  leg.has_leapt |= error > 0;
+  leg.has_lagged |= error < 0;
+  leg.frames_exact = error == 0 ? leg.frames_exact + last.frames : 0;
+  if (leg.frames_exact >= kRoundingLasts) {
+    leg.has_leapt = leg.has_lagged = false;
+    leg.frames_since_inexact.reset();
+  }
   if (leg.frames_since_inexact) *leg.frames_since_inexact += last.frames;
   if (!is_small && !leg.frames_since_inexact) leg.frames_since_inexact = 0;
-  leg.is_rounding = leg.frames_since_inexact >= kProof;
+  leg.is_rounding = leg.frames_since_inexact >= kProof && leg.has_leapt && leg.has_lagged;
   return is_small || leg.is_rounding;
 }
 
@@ -68,15 +81,16 @@ FeedNumbering::Placed* FeedNumbering::neighbour(const Packet& packet, int steps)
 }
 
 // After a loss the place is a guess. A hole is then left, or made, so that the break is reported.
-FeedNumbering::Verdict FeedNumbering::place(const Packet& packet, const Packet& last, bool is_rounding) {
+FeedNumbering::Verdict FeedNumbering::place(const Packet& packet, const Packet& last, const LegState& leg) {
   if (const Placed* copy = neighbour(packet, 0)) return {copy->place, copy->spoilt()};
   Placed placed{packet, likely_place(packet.timestamp)};
   const auto steps = static_cast<std::uint16_t>(packet.sequence - last.sequence);
   if (const Placed* before = neighbour(packet, -1)) {
     placed.place = before->end();
-  } else if (const Placed* earlier = is_rounding && steps <= kMostMissed ? neighbour(last, 0) : nullptr) {
+  } else if (const Placed* earlier = leg.is_inexact() && steps <= kMostMissed ? neighbour(last, 0) : nullptr) {
     const auto if_alike = static_cast<std::uint32_t>(earlier->place + steps * last.frames);
-    if (std::abs(static_cast<double>(distance(if_alike, placed.place))) <= kMostError) placed.place = if_alike;
+    const std::int32_t most_error = leg.is_rounding ? kMostError : kMostSlightError;
+    if (std::abs(static_cast<double>(distance(if_alike, placed.place))) <= most_error) placed.place = if_alike;
     if (distance(earlier->end(), placed.place) <= 0 && distance(last.timestamp, packet.timestamp) > 0)
       placed.place = earlier->end() + 1;
   }

@@ -41,7 +41,7 @@ class FeedNumbering {
   std::uint32_t likely_place(std::uint32_t timestamp) const { return timestamp + offset_; }
 
   /// Whether each packet's place is its timestamp.
-  bool is_exact() const { return offset_ == 0 && !is_rounding(); }
+  bool is_exact() const { return offset_ == 0 && !legs_.red.is_inexact() && !legs_.blue.is_inexact(); }
   bool is_rounding() const { return legs_.red.is_rounding || legs_.blue.is_rounding; }
 
  private:
@@ -62,11 +62,16 @@ class FeedNumbering {
     double error = 0;                                 ///< of the timestamps, summed. It fades
     std::size_t frames_in_doubt = 0;                  ///< since a timestamp was last exact
     std::optional<std::size_t> frames_since_inexact;  ///< while the sum has stayed in bounds
+    std::size_t frames_exact = 0;                     ///< since a timestamp was last inexact
+    bool has_leapt = false;                           ///< lately, a timestamp was beyond the end of the packet before
+    bool has_lagged = false;                          ///< or short of it
+
+    bool is_inexact() const { return has_leapt || has_lagged; }
   };
 
   static bool follows(LegState& leg, const Packet& last, const Packet& packet);
   Placed* neighbour(const Packet& packet, int steps);
-  Verdict place(const Packet& packet, const Packet& last, bool is_rounding);
+  Verdict place(const Packet& packet, const Packet& last, const LegState& leg);
 
   PerLeg<LegState> legs_;
   std::array<Placed, 256> recent_{};  ///< by sequence number, from either leg

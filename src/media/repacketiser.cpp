@@ -236,7 +236,6 @@ bool Repacketiser::mend_timestamp(Leg leg, wire::RtpPacket& rtp) {
   wire::RtpHeader& header = rtp.header;
   const auto [place, spoilt] = numbering_.judge(
       leg, {{{}, header.ssrc}, header.sequence, header.timestamp, rtp.payload.size() / their_unit_bytes_});
-  if (numbering_.is_exact()) return true;
   header.timestamp = place.value_or(numbering_.likely_place(header.timestamp));
   return !place || spoilt.frames == 0 || spoilt.first == *place;
 }

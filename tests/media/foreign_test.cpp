@@ -304,6 +304,44 @@ TEST_F(RoundedTimestamps, HaveEachBreakReportedWhenPacketsAreLost) {
   EXPECT_GT(heard().size(), 140 * 1024);
 }
 
+TEST_F(RoundedTimestamps, DISABLED_LoseNothingWhileOnlyTheQuickerLegLosesPackets) {
+  send_with_loss({0.05, 0});
+  EXPECT_EQ(breaks(), 0);
+}
+
+TEST_F(ForeignSenders, AMillisecondThatTheSenderLeavesOutIsAReportedGapEachTime) {
+  play({96, 24});
+  bench.receiver.set_latency(200ms, {}, 2);
+  std::uint16_t sequence = 0;
+  for (int n = 0; n < 4000; ++n) {
+    if (n == 500 || n == 800 || n == 2000 || n == 3500) continue;
+    std::vector<std::uint8_t> bytes = packet(48 * n, 48);
+    store_be(&bytes[2], ++sequence);
+    bench.deliver(captured(48 * n), Leg::red, stream, bytes);
+  }
+  bench.run_until(captured(48 * 4000) + 400ms);
+  EXPECT_EQ(breaks(), 4);
+}
+
+/// As GStreamer, which keeps its time in nanoseconds.
+TEST_F(ForeignSenders, TimestampsThatAreASampleOutLoseNothingWhileTheSlowerLegIsWhole) {
+  constexpr int kBehind = 50;
+  play({96, 24});
+  bench.receiver.set_latency(200ms, {}, 2);
+  Random random(1);
+  for (int tick = 0; tick < 4000; ++tick) {
+    for (const auto& [leg, n] : {std::pair{Leg::red, tick}, {Leg::blue, tick - kBehind}}) {
+      if (n < 0 || (leg == Leg::red && n > 500 && random.chance(0.05))) continue;
+      std::vector<std::uint8_t> bytes = packet(48 * n, 48, kOffset - (n / 20 % 3 == 1 ? 1 : 0));
+      store_be(&bytes[2], static_cast<std::uint16_t>(n));
+      bench.deliver(captured(48 * tick), leg, stream, bytes);
+    }
+  }
+  bench.run_until(captured(48 * 3900));
+  EXPECT_EQ(breaks(), 0);
+  EXPECT_GT(heard().size(), 48 * 3500);
+}
+
 TEST_F(Foreign, PicturesThatEachLegNumbersInItsOwnWayAreTakenFromBoth) {
   play({96, 10, kOffset}, VideoFormat{.width = 128, .height = 4});
   for (int n = 0; n < 4 * 100; ++n) {
