@@ -95,7 +95,7 @@ tells any grandmaster or device. In a scenario the event is `declare-off`. The o
 
 The declaration spreads from clock to clock (`electorate`), and each voter that hears it adds itself. A second after it stops growing,
 the quorum is counted among those. A voter that comes back adds itself too, so nothing needs to be undone. A clock that is out of touch would miss that news,
-so each drops the declaration after 2 s (a grandmaster, 4 s) without a leader that has a quorum. It outlasts a takeover, and must be given again after a longer outage.
+so each drops the declaration after 4 s without a leader that has a quorum, and after 2 s only a grandmaster counts by it. It outlasts a takeover, and must be given again after a longer outage.
 No clock takes a copy that is over 2 s old, nor one that has had no quorum since its own power-up. So it must also be given again after a restart of a clock that the quorum needs.
 Each clock keeps on its disk how many voters had answered. It is ignored in a show with over 2,900 voters.
 

@@ -24,9 +24,9 @@ struct Course {
   };
 
   Rank rank;
-  std::uint32_t serial = 0;
-  Timeline time;    ///< anchored at the moment of issue
-  float error = 0;  ///< in nanoseconds: what the links that it has crossed may have added
+  std::uint32_t serial = 0;  ///< zero in a proposal, by which its issuer does not play yet
+  Timeline time;             ///< anchored at the moment of issue
+  float error = 0;           ///< in nanoseconds: what the links that it has crossed may have added
 };
 
 }  // namespace corvane::timing

@@ -228,8 +228,10 @@ bool Election::only_guesses() const {
 bool Election::has_a_guess() const {
   // Nobody else's provisional time is surer, and on noisy links a finer rate would come too late for an election.
   const double guess_ppb = provisional() ? 4 * kGuessPpb : kGuessPpb;
-  return estimate_->uncertainty.distance() + estimate_->uncertainty.surprise > kGuessNs ||
-         estimate_->uncertainty.rate_variance > square(guess_ppb);
+  const double error = estimate_->uncertainty.distance() + estimate_->uncertainty.surprise;
+  // By then a confirmed time would have set the clock, and so be led with. A provisional one never does.
+  const bool has_waited = provisional() && nanoseconds(tenure(estimate_->heard_at)) * kFastestSlew >= error;
+  return (error > kGuessNs && !has_waited) || estimate_->uncertainty.rate_variance > square(guess_ppb);
 }
 
 /// How long after the last pulse this clock takes the lead, if it ever does. Grandmasters get the first chance.

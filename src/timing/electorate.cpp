@@ -9,7 +9,7 @@ namespace {
 /// Long enough for a declaration to cross the plant and for the voters' answers to come back, with some loss.
 constexpr Duration kRollCall = 1s;
 
-/// Of a grandmaster's copy, without a quorum: enough for a takeover or a leader's quick restart, with its roll call.
+/// Of a copy, without a quorum: enough for a takeover or a leader's quick restart, with its roll call.
 constexpr Duration kLifetime = 4s;
 
 /// An older copy is not taken from a neighbour. A voter may have come back while that neighbour was out of touch, and
@@ -46,10 +46,12 @@ bool Electorate::is_own_seat_declared_off() const {
   return in_force_ && !grew_at_ && settings_.voter && !declaration_.on.contains(*settings_.voter);
 }
 
-/// A clock that led for want of a grandmaster would renew its copy with the vote of one that has just restarted.
-Duration Electorate::lifetime() const {
-  if (settings_.role != ClockRole::candidate) return kOldestToTake + 2 * settings_.profile.grace;
-  return kLifetime + 4 * settings_.profile.grace;
+/// A clock that led for want of a grandmaster would renew its copy with the vote of one that has just restarted. So
+/// only a grandmaster counts by an old copy. The others keep theirs, so that it can count their votes, until
+/// they hear a fresh one.
+bool Electorate::is_dormant(LocalTime now) const {
+  return declaration_.serial != 0 && settings_.role != ClockRole::candidate &&
+         now - declaration_.renewed_at >= kOldestToTake + 2 * settings_.profile.grace;
 }
 
 void Electorate::declare(LocalTime now) {
@@ -79,7 +81,8 @@ void Electorate::hear(const DeclarationView& heard, bool is_live, LocalTime now)
   // This clock may have seen voters come back in an earlier life, while that neighbour was out of touch. Its disk
   // cannot say that it did not, since the disk may be an old one.
   const bool is_current = now - age >= boot_;
-  if (heard.serial > declaration_.serial && is_live && age < oldest && is_current) open(heard.serial, now - age, now);
+  const bool is_new = heard.serial > declaration_.serial || (heard.serial == declaration_.serial && is_dormant(now));
+  if (is_new && is_live && age < oldest && is_current) open(heard.serial, now - age, now);
   if (heard.serial == 0 || heard.serial != declaration_.serial) return;
   const std::uint16_t before = declaration_.on.size();
   declaration_.on.merge(heard.first, heard.bits);
@@ -87,8 +90,8 @@ void Electorate::hear(const DeclarationView& heard, bool is_live, LocalTime now)
   if (in_force_) in_force_->merge(declaration_.on);
 }
 
-void Electorate::renew(LocalTime confirmed_at) {
-  declaration_.renewed_at = std::max(declaration_.renewed_at, confirmed_at);
+void Electorate::renew(LocalTime confirmed_at, LocalTime now) {
+  if (!is_dormant(now)) declaration_.renewed_at = std::max(declaration_.renewed_at, confirmed_at);
 }
 
 void Electorate::update(LocalTime now) {
@@ -96,9 +99,13 @@ void Electorate::update(LocalTime now) {
   add_own_seat();
   if (std::exchange(known_, declaration_.serial) != declaration_.serial) known_on_ = 0;
   known_on_ = std::max(known_on_, declaration_.on.size());
-  if (now - declaration_.renewed_at >= lifetime()) {
+  if (now - declaration_.renewed_at >= kLifetime + 4 * settings_.profile.grace) {
     lapsed_ = declaration_.serial;
     return reset();
+  }
+  if (is_dormant(now)) {
+    in_force_.reset();
+    grew_at_ = now;
   }
   if (grew_at_ && now - *grew_at_ < kRollCall + 2 * settings_.profile.grace) return;
   if (grew_at_) in_force_ = declaration_.on;

@@ -40,7 +40,7 @@ class Electorate {
   void hear(const DeclarationView& heard, bool is_live, LocalTime now);
 
   /// A quorum answered this clock's leader at `confirmed_at`.
-  void renew(LocalTime confirmed_at);
+  void renew(LocalTime confirmed_at, LocalTime now);
 
   /// Puts a declaration in force once it has stopped growing, and drops one that has lapsed.
   void update(LocalTime now);
@@ -75,7 +75,7 @@ class Electorate {
   void open(std::uint32_t serial, LocalTime renewed_at, LocalTime now);
   void add_own_seat();
   std::uint16_t declared_on() const;
-  Duration lifetime() const;
+  bool is_dormant(LocalTime now) const;
 
   const Settings& settings_;
   LocalTime boot_;

@@ -28,9 +28,13 @@ class Holdover {
     return knows_rate_better(estimate, now) ? estimate.timeline.slewed(now, good_->timeline.rate) : estimate.timeline;
   }
 
-  /// The last good estimate, if it is still better than `estimate`.
+  /// The last good estimate, if it is still better than `estimate`. In time a poor one that came since is better still.
   std::optional<Estimate> better_than(const Estimate& estimate, LocalTime now) const {
-    return good_ && prefers(*good_, estimate, now) ? good_ : std::nullopt;
+    if (!good_ || !prefers(*good_, estimate, now)) return std::nullopt;
+    const auto error = [&](const Estimate& kept) {
+      return kept.uncertainty.distance_at(now, drift_ppb_) + kept.uncertainty.surprise + kept.uncertainty.dispute;
+    };
+    return error(*best_) < error(*good_) && prefers(*best_, estimate, now) ? best_ : good_;
   }
 
   /// Of the sample clock.

@@ -24,6 +24,9 @@ constexpr Duration kLongestFirstWait = 3s;
 /// A trunk's bound is as narrow by then as it will ever be.
 constexpr Duration kLongestWaitBehindATrunk = 4s;
 
+/// A new link's first exchanges are nearer than this. If they counted, a whole plant would send courses at a takeover.
+constexpr double kFarAwayNs = 100'000;
+
 /// Two estimates that are this near to one time are never renumbered apart.
 constexpr double kSameTimeNs = 250'000;
 
@@ -236,7 +239,7 @@ void PtpClock::order_set_clock() {
 
 void PtpClock::steer_samples(SampleClock& samples, LocalTime now) {
   if (!best_time_) return clock_sync_.wait(heard_time_at_ && now - *heard_time_at_ > kFirstWait / 2, ports_, now);
-  const SampleClock::Target target{*best_time_, best_times_error(now), leeway_of(samples, now)};
+  const SampleClock::Target target{*best_time_, best_times_error(now), leeway_of(samples, now), best_times_doubt(now)};
   clock_sync_.steer(samples, timeline(), target, ports_, now);
   holdover_.note_playing(samples.show_time());
   last_target_ = target;
@@ -260,13 +263,25 @@ Duration PtpClock::best_times_error(LocalTime now) const {
     const std::optional<Estimate> kept = holdover_.better_than(*estimate, now);
     const Estimate& used = kept ? *kept : *estimate;
     error = used.bound_from_leader(std::max(now, used.uncertainty.linked_at + kInterval), settings_.profile.drift_ppb);
-    // An earlier leader's course that no quorum has lately confirmed may be far from the present leader's. A neighbour
-    // that hears the present one well knows better.
+    // An earlier leader's course may be far from the present leader's: if no quorum has lately confirmed it, or if that
+    // leader came in with a large error and is heard far away. A neighbour that hears the present one well knows
+    // better.
     const bool is_earlier = kept && now - kept->heard_at > election_.tenure(now);
-    if (is_earlier && kept->rival_margin(now, settings_.profile.grace) > kAccurateNs)
+    const bool is_left =
+        is_earlier && kept->uncertainty.inherited > kAccurateNs && std::abs(apart(*kept, *estimate, now)) > kFarAwayNs;
+    if (is_left || (is_earlier && kept->rival_margin(now, settings_.profile.grace) > kAccurateNs))
       error = std::max(error, 2 * kAccurateNs);
   }
   return from_nanoseconds(error);
+}
+
+/// A leader that came in with a large error has its own time. Only the path to it tells how far a kept course is from
+/// that.
+Duration PtpClock::best_times_doubt(LocalTime now) const {
+  const std::optional<Estimate>& estimate = election_.estimate();
+  const std::optional<Estimate> kept = estimate ? holdover_.better_than(*estimate, now) : std::nullopt;
+  if (!kept || kept->uncertainty.inherited <= kAccurateNs || now - kept->heard_at <= election_.tenure(now)) return 0ns;
+  return from_nanoseconds(std::abs(apart(*kept, *estimate, now)) + estimate->uncertainty.distance(kInterval));
 }
 
 bool PtpClock::knows_show_time() const {
@@ -396,7 +411,7 @@ void PtpClock::review_quorum(LocalTime now) {
   const std::optional<Estimate>& estimate = election_.estimate();
   if (!estimate) {
     if (election_.claim().reign.office == LeaderKind::proposed)
-      electorate_.renew(election_.claim().estimate.confirmed_at);
+      electorate_.renew(election_.claim().estimate.confirmed_at, now);
     return;
   }
   bool has_no_ballots = false;
@@ -405,7 +420,7 @@ void PtpClock::review_quorum(LocalTime now) {
     has_no_ballots = election_.leading() ? serves_only_stock_clocks(ports_, now) : election_.led_by_stock_clock();
   }
   lacks_stock_quorum_ = has_no_ballots && !stock_poll_.has_quorum(electorate_, now);
-  if (!lacks_stock_quorum_) electorate_.renew(estimate->confirmed_at);
+  if (!lacks_stock_quorum_) electorate_.renew(estimate->confirmed_at, now);
 }
 
 void PtpClock::review_seats(LocalTime now) {

@@ -143,6 +143,7 @@ class PtpClock {
   void talk(bool pulse, LocalTime now);
   bool steer(LocalTime now);
   Duration best_times_error(LocalTime now) const;
+  Duration best_times_doubt(LocalTime now) const;
   Duration leeway_of(const SampleClock& samples, LocalTime now) const;
   bool time_to_set(const Estimate& estimate, LocalTime now) const;
   Duration time_waited(LocalTime now) const;

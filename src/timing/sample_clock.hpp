@@ -19,6 +19,7 @@ class SampleClock {
     Timeline time;
     Duration error{};
     Duration leeway{};  ///< by which the sample clock may be further from it, and still have the same time
+    Duration doubt{};   ///< how far it may be from the present leader's time, if it is kept from an earlier leader
   };
 
   /// `clock` is empty while the time is provisional.

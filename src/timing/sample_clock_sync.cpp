@@ -28,9 +28,14 @@ std::uint8_t grade_of(Duration error) {
   return static_cast<std::uint8_t>(std::ceil(std::log2(std::max(nanoseconds(error) / kAccurateNs, 1.0)) / 2));
 }
 
+/// A flap elsewhere can leave a sound link with no exchange for seconds. Its model is good for that long.
+bool is_measured(const Neighbour& neighbour, LocalTime now) {
+  return !neighbour.is_stock() && neighbour.speaks(now) && neighbour.link().last_exchange();
+}
+
 /// What the link to `neighbour` may add to a time that crosses it.
 double link_error(const Neighbour& neighbour, LocalTime now) {
-  return neighbour.is_stock() || !neighbour.answers(now) ? kUnknownNs : neighbour.link().likeliest(now).error;
+  return is_measured(neighbour, now) ? neighbour.link().likeliest(now).error : kUnknownNs;
 }
 
 /// The neighbour's course in terms of our oscillator, if the links that it has crossed are accurate enough.
@@ -52,7 +57,7 @@ bool has_accurate_link(const Port& port, LocalTime now) {
 
 void tell(std::span<Port> ports, const Course& course, LocalTime now) {
   for (Port& port : ports) {
-    if (port.is_answered(now)) port.tell(course, now);
+    if (port.is_answered(now) || has_accurate_link(port, now)) port.tell(course, now);
   }
 }
 
@@ -135,7 +140,8 @@ bool SampleClockSync::must_agree(Duration error, std::span<const Port> ports, Lo
 bool SampleClockSync::is_agreeing(const Course::Rank& rank, const Timeline& own, std::span<Port> ports, LocalTime now) {
   if (!begins_at_) {
     begins_at_ = now + kAgreeing;
-    if (!course_) issue(rank, with_possible_rate(own, now), now);
+    const Timeline time = with_possible_rate(own, now);
+    if (!course_) hold({rank, 0, time.slewed(now, time.rate)}, settings_.identity);
   }
   if (now >= *begins_at_) return false;
   if (std::exchange(unsent_, false) && course_) tell(ports, *course_, now);
@@ -153,19 +159,20 @@ void SampleClockSync::wait(bool asks, std::span<Port> ports, LocalTime now) {
 }
 
 // When one course gives way to another, the neighbours that are playing slew from the first to the second. A node that
-// began on the second at once would echo them.
+// began on the second at once would echo them. Nobody slews from a mere proposal.
 void SampleClockSync::follow_unheard(LocalTime now) {
   if (!course_) {
     unheard_ = {};
     return;
   }
+  if (!unheard_.count() && course_->serial == 0) return;
   if (!unheard_.count()) unheard_.begin_on(course_->time);
   unheard_.follow_neighbour(course_->time, {course_->time}, now);
 }
 
 void SampleClockSync::note_estimate(const SampleClock::Target& own, LocalTime now) {
   if (own_ && abs(own.time.show_time(now) - own_->time.show_time(now)) >
-                  from_nanoseconds(kAccurateNs) + own.error + own_->error) {
+                  from_nanoseconds(kAccurateNs) + own.error + own.doubt + own_->error + own_->doubt) {
     former_time_ = own_->time;
     moved_at_ = now;
   }

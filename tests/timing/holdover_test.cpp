@@ -27,5 +27,15 @@ TEST(Holdover, ACourseThatIsKeptThroughAPoorLeadersTermTakesOnThatLeadersError) 
   EXPECT_GE(continued.uncertainty.inherited, 150'000);
 }
 
+TEST(Holdover, GoesBackToARecentPoorEstimateAndNotToAGoodOneThatHasAgedMore) {
+  const LocalTime first = LocalTime{} + 1s;
+  const LocalTime later = first + 30s;
+  const Estimate recent = estimate_at(later, 20us, 15'000);
+  Holdover holdover(100);
+  holdover.course(estimate_at(first, 0us, 100), first);
+  ASSERT_EQ(holdover.course(recent, later), recent.timeline);
+  EXPECT_EQ(holdover.course(estimate_at(later + kInterval, 70us, 100'000), later + kInterval), recent.timeline);
+}
+
 }  // namespace
 }  // namespace corvane::timing

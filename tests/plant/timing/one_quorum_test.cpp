@@ -112,6 +112,23 @@ TEST(ADeclaration, LapsesWhileNoGrandmasterHasAQuorumAndMayBeGivenAgain) {
   EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 35s, 40s));
 }
 
+TEST(ADeclaration, OutlastsABriefCutOfTheOnlyGrandmaster) {
+  // The witness has voted for an acting switch by then, so the next quorum comes up to 2.5 s after the last.
+  const show::Show show = plant(
+      edited(edited(kEastAndWest, R"({ name = "gm-backup")",
+                    R"({ name = "gm-third", switch = "west" }, { name = "gm-backup")"),
+             "device = [", R"(device = [{ name = "east-desk", kind = "console", switch = "east", voter = true },)"));
+  for (int cut_ms = 500; cut_ms <= 2000; cut_ms += 300) {
+    const Rehearsal run(show, fmt::format(R"(
+      duration = "16s"
+      event = [{{ at = "3s", do = "power-off", node = ["gm-backup", "gm-third", "west-desk"] }},
+               {{ at = "4s", do = "declare-off", node = "gm-main" }},
+               {{ at = "8s", for = "{}ms", do = "cut", node = "gm-main", carrier_down = true }}])",
+                                          cut_ms));
+    EXPECT_TRUE(stayed(run, "east-1", LockState::locked, 15s, 16s)) << cut_ms;
+  }
+}
+
 TEST(ADeclaration, IsNotUndoneByABoxThatComesBackWithAnEarlierOne) {
   const Rehearsal run(plant(), R"(
     duration = "25s"

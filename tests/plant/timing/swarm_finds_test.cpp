@@ -304,6 +304,37 @@ TEST(TheSwarmFound, ANodeBeginsWithNeighboursThatAreSlewingToANewCourse) {
   EXPECT_EQ(replayed(99501056, show::Voters::few).report().verdict(align), checker::Verdict::held);
 }
 
+TEST(TheSwarmFound, ANodeDoesNotBeginOnASlewFromACourseThatNobodyPlayed) {
+  EXPECT_EQ(replayed(543000079, show::Voters::few).report().verdict(align), checker::Verdict::held);
+}
+
+TEST(TheSwarmFound, AnAgedGoodEstimateDoesNotDisplaceABetterPoorOne) {
+  EXPECT_TRUE(replayed(641000404).holds({align}));
+}
+
+TEST(TheSwarmFound, ACourseCrossesASoundLinkThatAFlapElsewhereHasStarved) {
+  EXPECT_TRUE(replayed(580000697, show::Voters::few).holds({align}));
+}
+
+TEST(TheSwarmFound, AFormerLeaderDoesNotDrawNeighboursFromItsSuccessorsTime) {
+  const Rehearsal run = replayed(5200115, show::Voters::few);
+  EXPECT_NE(run.report().verdict(align), checker::Verdict::broken);
+  for (const char* node : {"amp-3", "amp-4"})
+    EXPECT_GT(run.facts<evidence::Played>(node).back().when, TrueTime{} + 19s) << node;
+}
+
+TEST(TheSwarmFound, ABackupBehindALongDelayContinuesAProvisionalTime) {
+  const Rehearsal run(kTwoRooms, R"(
+    duration = "8s"
+    event = [
+      { at = "0s", do = "power-off", node = ["near-{2..3}", "far-{1..2}"] },
+      { at = "0s", do = "delay", node = "gm-backup", traffic = "timing", by = "1.3ms" },
+      { at = "5s", do = "power-off", node = "gm-main" },
+    ])");
+  EXPECT_EQ(status_at(run, "near-1", 7s).reason, Reason::provisional_time);
+  EXPECT_TRUE(run.holds({election}));
+}
+
 TEST(TheSwarmFound, AGrandmasterWithAnOldCourseKeepsTheLeadThatItTakesFromASwitch) {
   for (const std::uint64_t seed : {31410160, 77400233}) EXPECT_TRUE(replayed(seed).holds({election})) << seed;
 }
