@@ -152,7 +152,7 @@ Verdict PacketIntake::on_datagram(Leg leg, const wire::Datagram& datagram, Local
   copy.clock_error = clock_.quality().error;
   copy.shares_time = clock_.has_the_only_time() && !opened->renumbering.is_adrift && !opened->renumbering.age;
   if (!copy.shares_time) [[unlikely]]
-    copy.shares_time = may_share_founding(opened->renumbering, opened->sequence);
+    copy.shares_time = may_share_founding(subscription.founding, opened->renumbering, opened->sequence, shift);
   offer(subscription, copy, arrived);
   if (subscription.lanes) tell_standby_of_place(subscription, copy, clock_.now());
   if (!copy.unsettled) subscription.firsts.add(datagram.payload, digest, opened->content, *packet, shift);
@@ -190,12 +190,13 @@ Verdict PacketIntake::on_datagram(Leg leg, const wire::Datagram& datagram, Local
 
 // Times that have only drifted apart count as one. A sender that has drifted looks just like packets that are slow, and
 // silence is safe in both cases. See journal/bugs/bug-late-output-behind-a-delay.md.
-bool PacketIntake::may_share_founding(const Renumbering& sender, std::uint16_t sequence) const {
+bool PacketIntake::may_share_founding(FoundingWatch& watch, const Renumbering& sender, std::uint16_t sequence,
+                                      Duration shift) const {
   const std::uint32_t own = clock_.renumbering().time_name;
   if (own == 0 || sender.age) return false;
   // The sender's time has a quorum now. It is taken for this device's, if that had one later than the old one.
-  if (!sender.is_adrift) return clock_.quality().is_latest_unbacked;
-  return founding_of((sender.time_name ^ own) & told_bits(sequence)) == 0;
+  if (!sender.is_adrift) return clock_.quality().is_latest_unbacked && !watch.has_left(own, shift);
+  return watch.hear(own, sender.time_name, sequence, shift);
 }
 
 /// Returns the latency that others may have for this stamp, which is the sender's, or zero if the packet does not tell.

@@ -44,7 +44,8 @@ class PacketIntake {
   bool is_trusted(Subscription& subscription, const Copy& copy, PacketNumber sent, std::uint32_t digest,
                   LocalTime arrived);
   Duration hear_latency(Bytes extension, std::uint16_t sequence_offset, ShowTime stamp);
-  bool may_share_founding(const Renumbering& sender, std::uint16_t sequence) const;
+  bool may_share_founding(FoundingWatch& watch, const Renumbering& sender, std::uint16_t sequence,
+                          Duration shift) const;
   Verdict refuse(Subscription& subscription, Bytes packet, LocalTime arrived) const;
   void offer(Subscription& subscription, const Copy& copy, LocalTime arrived);
 

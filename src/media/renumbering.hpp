@@ -32,7 +32,8 @@ struct Renumbering {
   /// had started on the new time. A packet says so only if none of its stream was sent before the change.
   bool was_at_start = false;
 
-  /// The device has not known show time for kAdriftAfter, so it may be on another time than the rest.
+  /// The device has not known show time for kAdriftAfter, so it may be on another time than the rest. Or that has only
+  /// just ended with a renumbering.
   bool is_adrift = false;
 
   /// Which time it last knew: the high 16 bits name its founding, and the rest are ignored. Zero is unknown.
@@ -71,6 +72,7 @@ class RenumberingTracker {
     recent_until_ = abs(total - total_) <= kMostEarly + latency ? now + kRecent : now;
     was_at_start_ = now - *started_ < kStart;
     total_ = total;
+    if (now >= adrift_from_) names_time_until_ = recent_until_ + kNaming;
   }
 
   void note_whether_time_is_known(bool is_known, LocalTime now) {
@@ -82,20 +84,24 @@ class RenumberingTracker {
   }
 
   Renumbering at(LocalTime now) const {
-    if (now >= recent_until_) return {total_, std::nullopt, false, now >= adrift_from_, time_name_};
-    return {total_, kRecent - (recent_until_ - now), was_at_start_, now >= adrift_from_, time_name_};
+    const bool is_adrift = now >= adrift_from_ || now < names_time_until_;
+    if (now >= recent_until_) return {total_, std::nullopt, false, is_adrift, time_name_};
+    return {total_, kRecent - (recent_until_ - now), was_at_start_, is_adrift, time_name_};
   }
 
  private:
   static constexpr Duration kRecent = kOldPlaceLeft + kAgreement;
   /// A device's two legs bring it their times within this.
   static constexpr Duration kStart = 5ms;
+  /// A device that was adrift names its new time for this long, once its packets have room. See FoundingWatch.
+  static constexpr Duration kNaming = 100ms;
 
   std::uint32_t time_name_ = 0;
   std::optional<LocalTime> started_;
   bool was_at_start_ = false;
   Duration total_{};
   LocalTime adrift_from_ = LocalTime::never();
+  LocalTime names_time_until_{std::numeric_limits<std::int64_t>::min()};
   LocalTime recent_until_{std::numeric_limits<std::int64_t>::min()};
 };
 

@@ -7,6 +7,7 @@
 #include "base/relaxed.hpp"
 #include "media/copy_check.hpp"
 #include "media/first_copies.hpp"
+#include "media/founding_watch.hpp"
 #include "media/merged_stream.hpp"
 #include "media/packet_tag.hpp"
 #include "media/packet_time.hpp"
@@ -92,6 +93,7 @@ struct Subscription {
   Heard heard;
   std::optional<PacketNumber> newest;     ///< content is not kept, so no route can begin or end at or before this
   std::optional<Duration> settled_shift;  ///< of the last packet that came while neither end had just been renumbered
+  FoundingWatch founding;
   std::optional<PacketNumber> patched_from;  ///< while a patch of its routes is only partly made
   MergedStream merged;
   ShowTime stats_reported;

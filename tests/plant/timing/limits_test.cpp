@@ -224,6 +224,32 @@ TEST(ALateOutput, PlaysOnIfItsSenderIsStillOnTheOldTime) {
   for (const auto& gap : run.facts<media::Gap>("far-amp-1")) EXPECT_LT(gap.when, TrueTime{} + 12s);
 }
 
+TEST(ALateOutput, PlaysOnIfItsSenderHasLeftTheirTimeForOneWithAQuorum) {
+  const show::Show show = load_show(R"(
+    switch = [{ name = "east" }, { name = "west", uplink = "east" }]
+    grandmaster = [{ name = "gm-east", switch = "east", priority1 = 100 }, { name = "gm-west", switch = "west" }]
+    device = [{ name = "west-desk", kind = "console", switch = "west", voter = true },
+              { name = "west-amp", kind = "amplifier", switch = "west" },
+              { name = "east-{1..2}", kind = "amplifier", switch = "east" }]
+    stream = [{ name = "main", from = "east-1", channels = 1 }]
+    route = [{ stream = "main", to = "east-2" }])",
+                                    4ms, show::Voters::few);
+  for (const char* away : {"west-amp", "west-desk"}) {
+    const Rehearsal run(show, fmt::format(R"(
+      duration = "15s"
+      event = [
+        {{ at = "4s", for = "5s", do = "cut", link = "west-*.up", traffic = "timing" }},
+        {{ at = "4s", for = "1s", do = "power-off", node = ["east*", "gm-east"], clock_error = "180ms" }},
+        {{ at = "4s", for = "6.5s", do = "power-off", node = "{}" }},
+        {{ at = "8s", do = "cut", node = "east-2", traffic = "timing" }},
+      ])",
+                                          away));
+    ASSERT_EQ(run.facts<evidence::Renumbered>("east-1").size(), 1) << away;
+    EXPECT_GT(run.facts<evidence::Played>("east-2").back().when, TrueTime{} + 14s) << away;
+    for (const auto& gap : run.facts<media::Gap>("east-2")) EXPECT_LT(gap.when, TrueTime{} + 8s) << away;
+  }
+}
+
 TEST(ADelayBothWays, ThatPassesToOneDirectionUnderASteadyRoundTripCostsTheLock) {
   for (const auto& [half, whole] : {std::pair("25us", "50us"), {"3us", "6us"}}) {
     const Rehearsal run(silenced(load_show(kTwoRooms)), fmt::format(R"(
