@@ -71,7 +71,6 @@ void JudgeSet::judge(TrueTime until) {
   for (ClockTrack& clock : context_.clocks) clock.forget_before(stale);
   for (SampleTrack& clock : context_.sample_clocks) clock.count.forget_before(stale - kMeeting);
   context_.meetings.forget_before(stale - 2 * kMeeting);
-  for (Spans& times : context_.without_time) forget_before(times, stale.ns);
   for (Spans& times : context_.may_mute) forget_before(times, stale.ns);
 }
 

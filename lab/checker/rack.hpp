@@ -30,7 +30,7 @@ struct Rack {
   ExpectedRoutes expected;
   std::map<TrueTime, std::shared_ptr<const AllowedRoutes>> tables{};  ///< the routes of each that the box has held
   std::deque<Spell> spells;                                           ///< in the order started
-  Spans without_time{};         ///< as in the context, which forgets it before acknowledgements are judged
+  Spans without_time{};         ///< as in the context, up to the time that has been judged
   Spans before_table{};         ///< the start of each life, until it first sounds or follows a table that is not blank
   Spans behind_cues{};          ///< when a version of the show waited in its mailbox for earlier cues
   Spans sounded_though_told{};  ///< of a later table, by a keeper. An old disk excuses nothing then

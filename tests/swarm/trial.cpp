@@ -138,9 +138,9 @@ std::optional<WrongAnswer> wrong_answer(const checker::Report& report) {
   for (const checker::Promise promise : checker::kPromises) {
     const checker::Finding& finding = report[promise];
     if (finding.first_wrong) return WrongAnswer{name(promise), *finding.first_wrong};
-    // A report that is overdue has left its gap unreported.
-    if (promise == checker::Promise::gaps && !finding.first.empty())
-      return WrongAnswer{name(promise), finding.first.front()};
+    // A report that is overdue has left its gap unreported, and an echo is heard whether or not it is marked.
+    const bool is_never_late = promise == checker::Promise::gaps || promise == checker::Promise::align;
+    if (is_never_late && !finding.first.empty()) return WrongAnswer{name(promise), finding.first.front()};
   }
   return std::nullopt;
 }

@@ -69,7 +69,8 @@ struct WrongAnswer {
   checker::Violation violation;
 };
 
-/// Empty if every violation of the night was a reported gap or a missed limit in time. All else counts as wrong.
+/// Empty if every violation of the night was a reported gap or a missed limit in time. All else, and any echo, is
+/// wrong.
 std::optional<WrongAnswer> wrong_answer(const checker::Report& report);
 
 }  // namespace corvane::swarm
