@@ -143,7 +143,6 @@ add_test(NAME TheSwarmFound.ADeviceWhoseFileHasOtherVotersKeepsItsClockWhenItGet
 add_test(NAME TheSwarmFound.AWithdrawalNamesAReceiverThatSwitchedAndThenLostShowTime
          COMMAND swarm --armed --first 61500017 --seeds 1)
 add_test(NAME TheSwarmFound.CapturedPacketsArePlacedByTheReceiversLifeThatIsJudged COMMAND swarm --first 372360588 --seeds 1)
-add_test(NAME TheSwarmFound.LeavingAKeptCourseIsNoMoveToAnotherTime COMMAND swarm --mixed --first 580000697 --seeds 1)
 add_test(NAME TheSwarmFound.AReceiverThatThawsIsNotOwedWhatItsSenderHadNoTimeFor COMMAND swarm --first 900006280 --seeds 1)
 add_test(NAME TheSwarmFound.AReceiverThatIsRenumberedAsItStartsDoesNotWait
          COMMAND swarm --unseen-delays --meet blackout --first 92200280 --seeds 1)

@@ -8,6 +8,6 @@
 
 **Fix.** In telling a move, such a course counts as no surer than the path to the new leader. If that leader is heard over 100 µs away, the course is ranked below any good one.
 
-**Test.** `TheSwarmFound.LeavingAKeptCourseIsNoMoveToAnotherTime` and `AFormerLeaderDoesNotDrawNeighboursFromItsSuccessorsTime`.
+**Test.** `TheSwarmFound.AFormerLeaderDoesNotDrawNeighboursFromItsSuccessorsTime`. The first half has no test of its own: its night passed with it, and then came to [echo at another moment](../kept-nights.md#traced-and-open).
 
 **Cost.** Clocks send courses during such a takeover. [To rank every such course lower](../kept-nights.md#what-was-tried) cost sound.
