@@ -51,3 +51,8 @@ Of 21 other `--mixed` nights that earlier pages list, 17 pass. 580000189 is abov
 | Over 100 µs, and a wider doubt in telling a move | It mends both moments. Chosen |
 
 For the declaration, a clock first renewed an old copy only under a grandmaster whose path held the same one. Taking a fresh copy from a neighbour, as any clock does, needs no such rule.
+
+## Fresh nights
+
+With all the fixes, 250 plain nights from 5100000 and 220 `--mixed` from 5400000 and 5500000 had no failure, and no bound was exceeded.
+With most of them, 500 harsh nights were judged at 8 µs in place of 20.8: nine broke `align`, against ten before. So the fixes mend their causes, and do not lower the rate of small echoes.
