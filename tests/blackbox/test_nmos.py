@@ -709,8 +709,9 @@ def test_a_bad_request_gets_a_clear_error_and_changes_nothing(room):
 
 def test_an_activation_is_no_success_while_only_its_sender_lacks_a_network(room):
     plant, api, client = room
+    path, connection = client.path("receivers", "wedge-2:6") + "/staged", client.connection_to("vocal")
     plant.fault("cut", "link=box.blue", "for=12s")
-    response = client.patch("wedge-2:6", client.connection_to("vocal"))
+    response = client.send("PATCH", path, connection)
     assert (response.status, response.headers["corvane-outcome"]) == (500, "pending")
     assert outcome_of(api, response) == "acknowledged"
     api.acknowledged(remove("wedge-2", 6))
@@ -719,8 +720,9 @@ def test_an_activation_is_no_success_while_only_its_sender_lacks_a_network(room)
 def test_with_a_network_down_an_activation_is_no_success_stays_pending_and_outlives_the_controller(room):
     plant, api, client = room
     assert client.monitor("wedge-2:7")["overallStatus"] == "Inactive"
+    path, connection = client.path("receivers", "wedge-2:7") + "/staged", client.connection_to("vocal")
     plant.fault("cut", "link=wedge-2.blue", "carrier_down=true", "for=12s")
-    response = client.patch("wedge-2:7", client.connection_to("vocal"))
+    response = client.send("PATCH", path, connection)
     assert (response.status, response.headers["corvane-outcome"]) == (500, "pending")
     assert "not proved on both networks" in response.json["error"]
     assert client.active("wedge-2:7")["sender_id"] == client.resource("senders", "vocal")["id"]
