@@ -276,3 +276,15 @@ Each bug has a page in [bugs/](bugs/README.md). [detailed-rules/](detailed-rules
 | [runs-at-the-source](runs-at-the-source.md) | Evidence that an overload cannot fill. |
 | [switch-work](switch-work.md) | Less work for each frame in a switch. |
 | [swamped-controller](swamped-controller.md) | A controller that its own plant swamps. |
+| [claiming-a-packet](claiming-a-packet.md) | Two lanes, and a packet that is sent twice. |
+| [console-in-use](console-in-use.md) | The console on Stenholt and through a takeover, and where its waiting changes go. |
+| [kept-nights](kept-nights.md) | The kept nights that lose sound, elect late or echo. |
+| [media-leads](media-leads.md) | Leads and old bugs in media that were ruled out, or stay open. |
+| [moving-etcd](moving-etcd.md) | When all three members of etcd move, the one that is furthest on starts alone. |
+| [old-nights-and-leads](old-nights-and-leads.md) | Old nights and leads of the control plane. |
+| [ordinary-networks](ordinary-networks.md) | Trunks on ordinary networks. |
+| [packet-price](packet-price.md) | One price for a packet. |
+| [postponed-samples](postponed-samples.md) | Postponing a version's sample. |
+| [sharpening-the-checker](sharpening-the-checker.md) | Sharpening the checker. |
+| [switch-settings](switch-settings.md) | A switch's settings. |
+| [time-behind-trunks](time-behind-trunks.md) | Time behind trunks. |

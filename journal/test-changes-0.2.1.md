@@ -42,6 +42,26 @@ Each verdict is by a model that did not write the change, and by reading, unless
 | The tests of a failover count gaps from when their plant plays | They had failed once, on a rack's first wait for a slow etcd. Looser: any gap in the first second passed, and so did as many on a later route of that output. Now the start may have only that wait, and the stream must be the same. The checker judges its length. Whether it has grown is not traced |
 | An older tokens file with no sign of its age became a stated limit | It cannot be told from a revocation. One variant of the finder's case still fails |
 
+## With switches, trunks, pictures and the console
+
+[Sharpening the checker](sharpening-the-checker.md) lists the rules that were narrowed.
+
+| Change | Verdict |
+|---|---|
+| The checker excuses a route whose ways through the hubs are cut on both networks | Right, with one hole: a hub that left no evidence was off for ever. That is mended |
+| `KeepTrueBoundsWhenAll…` proves its fault on the clocks, and not the outputs | As strict |
+| `Trunk.FollowsACallerWhoseAddressChanges…` | Unchanged, but it holds for only 184 seeds of 300. A twin with no loss runs on 20 |
+| `LongFile.ThatIsCutShortPlays…` is removed, and a foreign camera's test sends a picture first | Right. The first had pinned the bug. The product no longer shows a camera's first picture |
+| Some fifty cases of mended bugs left `tests/bugs` | Most were replaced by unit, simulator or fake-clock tests, so their programs no longer run on the wall clock |
+| The overlays' tests are deleted. That of leaving them starts from a stored index | Weaker: it runs no overlay. An independent test did the real upgrade once, and found that it needs a `declare-off` |
+| `Telemetry.ALongOutageIsOneIncident…` overflows over 1,000 outputs, since one output's gaps are now joined | Nobody checked |
+| The console's tests ignore the host's stalls, but for that of "No contact" | Nobody checked |
+| The checker keeps a sender's lack of time through a receiver's freeze, and has four new allowances, each with a planted fault | Nobody checked |
+| The guide's last report may have gaps, though none that is avoidable | Looser. The guest desk reports its wait if the reader takes over a second to apply. The test failed for that on a loaded host. Nobody checked |
+| Night 2100000504 left the expected failures | It passes by chance, and is not traced |
+
+Night 2000031001 of `swarm --mixed` is `wrong`, and is in no list. A higher gain waits 45 ms for a source that a version of the show had replaced, as it should. The checker knows that wait only after a patch.
+
 ## Night 580000871
 
 It held on 0.2.0, and now loses 51 packets, which it reports. A rack starts on an empty disk, and takes the show's newest version 0.3 s after hearing of it, behind eight cues and their commits. Until then its route has a stream's earlier identity.

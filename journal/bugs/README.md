@@ -958,3 +958,112 @@ The [known issues](../../docs/reference/known-issues.md) are those that are open
 | [bug-version-waited-behind-a-proof](bug-version-waited-behind-a-proof.md) | A version waited behind a proof that could not come |
 | [bug-real-time-nodes-starve-the-network](bug-real-time-nodes-starve-the-network.md) | Deployed nodes in real time starved their own network |
 | [bug-ten-sites-never-start](bug-ten-sites-never-start.md) | Ten sites never started |
+| [bug-a-copy-of-the-show-took-dozens-of-round-trips](bug-a-copy-of-the-show-took-dozens-of-round-trips.md) | A label took a minute at a controller that was behind |
+| [bug-a-desks-evidence-lasted-eleven-hours](bug-a-desks-evidence-lasted-eleven-hours.md) | A desk's evidence lasted eleven hours |
+| [bug-a-devices-page-hid-gaps](bug-a-devices-page-hid-gaps.md) | A device's page hid gaps and outages |
+| [bug-a-known-cut-was-blamed-for-a-dead-box](bug-a-known-cut-was-blamed-for-a-dead-box.md) | A known cut was blamed for a dead box, and routes that played were said to fail |
+| [bug-a-returning-controller-said-failing](bug-a-returning-controller-said-failing.md) | A controller that had been cut off said that every route was failing |
+| [bug-a-swamped-controller-blamed-the-zones](bug-a-swamped-controller-blamed-the-zones.md) | A controller that was behind said that zones had lost their power |
+| [bug-a-version-came-after-its-sample](bug-a-version-came-after-its-sample.md) | At ten sites, recorders stopped apart and racks changed their latency late |
+| [bug-active-scene-left-the-log](bug-active-scene-left-the-log.md) | A restarted controller forgot the active scene |
+| [bug-added-again-rack-had-the-receipt](bug-added-again-rack-had-the-receipt.md) | A retry of several racks ignored a receipt that a box had handed on |
+| [bug-advice-that-could-not-be-followed](bug-advice-that-could-not-be-followed.md) | Messages gave advice that could not be followed |
+| [bug-advised-bandwidth-too-small](bug-advised-bandwidth-too-small.md) | The bandwidth that `deploy` advised did not carry short packets |
+| [bug-aged-estimate-parts-outputs](bug-aged-estimate-parts-outputs.md) | A clock went back to an estimate that was 13 s old, and outputs echoed |
+| [bug-an-armed-patch-vanished-at-a-lock](bug-an-armed-patch-vanished-at-a-lock.md) | An armed patch counted down, and vanished at a lock |
+| [bug-an-nmos-salvo-lost-all-but-256](bug-an-nmos-salvo-lost-all-but-256.md) | An NMOS salvo lost all but 256 outputs of a desk |
+| [bug-an-unplugged-zone-had-no-power](bug-an-unplugged-zone-had-no-power.md) | An unplugged zone was said to have no power, and its known cut vanished |
+| [bug-another-folders-wav-was-taken-for-the-same](bug-another-folders-wav-was-taken-for-the-same.md) | Another folder's WAV file was taken for the one that played |
+| [bug-backup-leads-with-a-time-that-it-had-left](bug-backup-leads-with-a-time-that-it-had-left.md) | Behind a trunk, a takeover skipped a millisecond of sound |
+| [bug-backup-never-continues-a-provisional-time](bug-backup-never-continues-a-provisional-time.md) | A backup behind a long delay never continued a provisional time |
+| [bug-big-wall-lost-pictures-at-a-recall](bug-big-wall-lost-pictures-at-a-recall.md) | A wall of many displays lost pictures at a recall |
+| [bug-camera-in-another-format-was-shown](bug-camera-in-another-format-was-shown.md) | A camera in another format was shown scrambled, or torn |
+| [bug-camera-was-black-after-a-bunch-of-timestamps](bug-camera-was-black-after-a-bunch-of-timestamps.md) | A right camera was black for 4 s after it stamped a backlog in a bunch |
+| [bug-card-went-deaf-after-many-streams](bug-card-went-deaf-after-many-streams.md) | A card never used the ports of removed streams again |
+| [bug-check-blames-routes-within-a-partitioned-pair](bug-check-blames-routes-within-a-partitioned-pair.md) | check blamed routes within a partitioned pair |
+| [bug-check-forgets-a-senders-lack-of-time](bug-check-forgets-a-senders-lack-of-time.md) | The checker owed a frozen receiver what its sender had no time for |
+| [bug-check-took-a-hub-without-nodes-for-off-for-ever](bug-check-took-a-hub-without-nodes-for-off-for-ever.md) | `check` took a hub without nodes to be off for ever |
+| [bug-clocks-stayed-provisional-after-leaving-overlays](bug-clocks-stayed-provisional-after-leaving-overlays.md) | Clocks stayed provisional after a plant left its overlays |
+| [bug-commented-zone-was-granted](bug-commented-zone-was-granted.md) | A zone behind a `#` was still granted |
+| [bug-dead-box-filled-with-gains](bug-dead-box-filled-with-gains.md) | A dead box's waiting gains stopped every request that included it |
+| [bug-declaration-lapses-in-a-brief-cut](bug-declaration-lapses-in-a-brief-cut.md) | A `declare-off` lapsed in a cut of one second |
+| [bug-deploy-missed-a-rename-back](bug-deploy-missed-a-rename-back.md) | `deploy` moved a node that was renamed back to its first name |
+| [bug-deployed-etcd-kept-its-addresses](bug-deployed-etcd-kept-its-addresses.md) | A deployed etcd did not follow its machines |
+| [bug-direct-patch-of-rounded-timestamps-crackled](bug-direct-patch-of-rounded-timestamps-crackled.md) | A direct patch of a sender that rounds its timestamps crackled |
+| [bug-edits-hid-that-a-show-was-upgraded](bug-edits-hid-that-a-show-was-upgraded.md) | An added stream or a restore let the same file reset a delay |
+| [bug-etcd-member-started-alone-beside-a-quorum](bug-etcd-member-started-alone-beside-a-quorum.md) | A member of etcd started alone beside a quorum |
+| [bug-etcd-members-differed-after-one-started-alone](bug-etcd-members-differed-after-one-started-alone.md) | The members of etcd differed after one had started alone |
+| [bug-false-pages](bug-false-pages.md) | Some pages of the manual were false |
+| [bug-ffmpeg-from-flac-was-off-pitch](bug-ffmpeg-from-flac-was-off-pitch.md) | A feed from ffmpeg playing FLAC was up to 1% off pitch |
+| [bug-flood-of-many-streams](bug-flood-of-many-streams.md) | A sender that flooded many streams filled their receiver's link |
+| [bug-fragments-left-a-route-pending-with-no-cause](bug-fragments-left-a-route-pending-with-no-cause.md) | A foreign stream in fragments stayed pending with no cause |
+| [bug-half-copied-wav-looped](bug-half-copied-wav-looped.md) | A WAV that was opened while it was being copied looped its first seconds |
+| [bug-handshake-hid-an-unmutes-age](bug-handshake-hid-an-unmutes-age.md) | The TLS handshake hid an unmute's age |
+| [bug-hub-answers-from-another-address-than-was-called](bug-hub-answers-from-another-address-than-was-called.md) | A hub answered from another address than was called |
+| [bug-igmpv1-guest-loses-a-stream](bug-igmpv1-guest-loses-a-stream.md) | A guest with IGMPv1 lost a stream that its neighbour left |
+| [bug-kept-course-parts-neighbours](bug-kept-course-parts-neighbours.md) | A course kept from an earlier leader parted neighbours |
+| [bug-killed-launcher-left-its-sockets](bug-killed-launcher-left-its-sockets.md) | A killed launcher left its sockets in memory |
+| [bug-later-controller-could-not-start](bug-later-controller-could-not-start.md) | A second controller refused a store of its own |
+| [bug-later-show-dropped-a-waiting-mute](bug-later-show-dropped-a-waiting-mute.md) | A later show from the keepers dropped a mute for an absent rack |
+| [bug-live-cameras-overflowed-a-link](bug-live-cameras-overflowed-a-link.md) | Live cameras overflowed a link that they half filled |
+| [bug-live-patch-overloads-a-trunk](bug-live-patch-overloads-a-trunk.md) | A live patch that overloaded a machine's trunks was accepted |
+| [bug-log-shrank-a-removal](bug-log-shrank-a-removal.md) | The log gave a range of outputs as its first output |
+| [bug-long-tick-flaps-the-grandmaster](bug-long-tick-flaps-the-grandmaster.md) | Transparent switches with a long tick kept losing the grandmaster |
+| [bug-moved-card-input-was-summed](bug-moved-card-input-was-summed.md) | An apply that moved a card input summed two microphones |
+| [bug-narrow-path-silences-a-trunk-and-blames-a-cable](bug-narrow-path-silences-a-trunk-and-blames-a-cable.md) | A narrow path silenced a trunk, and a cable was blamed |
+| [bug-new-node-has-no-port-and-nothing-says-so](bug-new-node-has-no-port-and-nothing-says-so.md) | A node that an apply added had no port, and nothing said so |
+| [bug-new-red-hub-cannot-start-beside-its-blue-switch](bug-new-red-hub-cannot-start-beside-its-blue-switch.md) | A new red hub could not start beside its blue switch |
+| [bug-nmos-succeeded-on-one-network](bug-nmos-succeeded-on-one-network.md) | NMOS answered 200 while a network was down |
+| [bug-node-in-a-time-namespace](bug-node-in-a-time-namespace.md) | A node in a time namespace got no time on a memory port, and blamed the switches |
+| [bug-old-processor-is-an-illegal-instruction](bug-old-processor-is-an-illegal-instruction.md) | An old processor got "Illegal instruction" |
+| [bug-old-unmute-lifted-a-later-mute](bug-old-unmute-lifted-a-later-mute.md) | A delayed unmute lifted a later mute that the rack had no date for |
+| [bug-one-input-lost-sound-unreported](bug-one-input-lost-sound-unreported.md) | One input of a stream lost sound, and no gap was counted |
+| [bug-one-lock-stopped-a-whole-undo](bug-one-lock-stopped-a-whole-undo.md) | One lock stopped a whole Undo |
+| [bug-one-missing-wav-moved-its-neighbours](bug-one-missing-wav-moved-its-neighbours.md) | One missing WAV file moved its neighbours to a laptop |
+| [bug-one-step-master-dropped](bug-one-step-master-dropped.md) | A transparent switch dropped a one-step master's Syncs |
+| [bug-output-falls-silent-after-its-sender-moves](bug-output-falls-silent-after-its-sender-moves.md) | An output with no timing fell silent when its sender moved to a time with a quorum |
+| [bug-rebuilt-plant-forgot-its-former-spares](bug-rebuilt-plant-forgot-its-former-spares.md) | A rebuilt plant forgot its former spares |
+| [bug-refusal-said-that-it-completes](bug-refusal-said-that-it-completes.md) | A refused apply said that it would complete by itself |
+| [bug-refused-thread-said-nothing](bug-refused-thread-said-nothing.md) | Most processes of a rehearsal vanished, and nothing said why |
+| [bug-relative-cue-counted-from-the-answer](bug-relative-cue-counted-from-the-answer.md) | A relative time counted from the controller's answer |
+| [bug-remote-site-is-blamed-on-missing-voters](bug-remote-site-is-blamed-on-missing-voters.md) | A remote site was FAILING for 80 s, and voters were blamed |
+| [bug-removal-waited-with-no-remedy](bug-removal-waited-with-no-remedy.md) | An apply waited for a removed rack, and named no remedy |
+| [bug-renamed-controller-could-not-start](bug-renamed-controller-could-not-start.md) | A renamed controller could not start on an empty store |
+| [bug-renamed-rack-loses-its-jacks](bug-renamed-rack-loses-its-jacks.md) | A renamed rack fell silent when the switches restarted |
+| [bug-repaired-hole-starts-a-failover](bug-repaired-hole-starts-a-failover.md) | A hole that a trunk repaired started a failover |
+| [bug-replaced-etcd-member-could-not-be-put-back](bug-replaced-etcd-member-could-not-be-put-back.md) | A replaced member of etcd could not be put back |
+| [bug-replaced-machine-that-returns-steals-the-trunks](bug-replaced-machine-that-returns-steals-the-trunks.md) | A replaced machine that returned stole the trunks |
+| [bug-reset-unbound-a-feed](bug-reset-unbound-a-feed.md) | A reset let a stranger onto a feed |
+| [bug-senders-own-skip-was-spliced](bug-senders-own-skip-was-spliced.md) | Sound that another maker's sender left out was spliced with no report |
+| [bug-senders-that-were-off-wiped-the-show-log](bug-senders-that-were-off-wiped-the-show-log.md) | Senders that were switched off wiped the show log |
+| [bug-sheet-lost-a-names-spaces](bug-sheet-lost-a-names-spaces.md) | A plant refused its own sheet, for a name that ended in a space |
+| [bug-short-wait-for-a-table-was-unreported](bug-short-wait-for-a-table-was-unreported.md) | A start that waited under half a second for its table was not reported |
+| [bug-show-log-lines-had-no-time](bug-show-log-lines-had-no-time.md) | The show log's first lines had no time |
+| [bug-signal-ended-a-program-on-the-library](bug-signal-ended-a-program-on-the-library.md) | The signal that accepts a cable ended a program that hosts the library |
+| [bug-site-that-cannot-look-up-its-hub-is-silent](bug-site-that-cannot-look-up-its-hub-is-silent.md) | A site that could not look up its hub was silent |
+| [bug-slew-from-a-proposal](bug-slew-from-a-proposal.md) | A rack began on a slew that no neighbour was making |
+| [bug-slewing-behind-a-trunk-is-wrong-time](bug-slewing-behind-a-trunk-is-wrong-time.md) | "Wrong time" behind a trunk, while all played |
+| [bug-slower-leg-misplaced-timestamps-a-sample-out](bug-slower-leg-misplaced-timestamps-a-sample-out.md) | The slower leg's packets were misplaced if their timestamps were a sample out |
+| [bug-sound-failed-beside-slow-pictures](bug-sound-failed-beside-slow-pictures.md) | An audio sink ended its pipeline beside a camera of one picture a second |
+| [bug-soxs-aiff-from-a-pipe-was-refused](bug-soxs-aiff-from-a-pipe-was-refused.md) | A whole AIFF that SoX had written to a pipe was refused as cut |
+| [bug-stall-overflows-a-memory-port](bug-stall-overflows-a-memory-port.md) | A stall within the latency overflowed a memory port, and then cost all of itself |
+| [bug-standby-hid-missing-channels](bug-standby-hid-missing-channels.md) | The second lane's packets did not say which channels had no input |
+| [bug-starved-link-carries-no-course](bug-starved-link-carries-no-course.md) | A flap elsewhere kept a sound link from carrying the common course |
+| [bug-switch-keeps-a-link-rate](bug-switch-keeps-a-link-rate.md) | A switch kept a link's rate that an apply had changed |
+| [bug-switch-keeps-its-first-latency](bug-switch-keeps-its-first-latency.md) | A switch kept the latency that it started with |
+| [bug-switch-throttles-small-packets](bug-switch-throttles-small-packets.md) | The switch throttled small packets that `plan` admitted |
+| [bug-take-over-never-works-on-trunks](bug-take-over-never-works-on-trunks.md) | On trunks, an order to take over was never obeyed |
+| [bug-takeover-lost-nmos-plans-in-silence](bug-takeover-lost-nmos-plans-in-silence.md) | A takeover lost scheduled NMOS activations with no alarm |
+| [bug-the-console-acted-unasked-or-looked-fresh](bug-the-console-acted-unasked-or-looked-fresh.md) | The console acted unasked, and looked fresh when it was not |
+| [bug-the-console-hid-waiting-changes](bug-the-console-hid-waiting-changes.md) | The console hid changes that were waiting, and one could not be given up |
+| [bug-the-console-stayed-with-a-dead-leader](bug-the-console-stayed-with-a-dead-leader.md) | The console stayed with a dead leader, and could not mute |
+| [bug-tone-began-after-its-time](bug-tone-began-after-its-time.md) | A tone began after its time, once the controller was back |
+| [bug-truck-never-returns-after-its-router-redials](bug-truck-never-returns-after-its-router-redials.md) | A site never returned after its router redialled |
+| [bug-trunks-ignore-the-shows-dscp](bug-trunks-ignore-the-shows-dscp.md) | Trunks ignored the show's dscp |
+| [bug-two-lanes-sent-a-packet-twice-in-a-row](bug-two-lanes-sent-a-packet-twice-in-a-row.md) | Two lanes sent a packet twice in a row, and ffmpeg played both |
+| [bug-unicast-feed-is-policed](bug-unicast-feed-is-policed.md) | A unicast feed of over 5,000 packets a second was policed as not media |
+| [bug-unlike-paths-skip-sound-after-an-outage](bug-unlike-paths-skip-sound-after-an-outage.md) | A site with unlike paths skipped sound after an outage |
+| [bug-unlocked-mute-blanked-the-meters](bug-unlocked-mute-blanked-the-meters.md) | A mute for want of lock blanked the meters |
+| [bug-unmute-sounded-a-former-file](bug-unmute-sounded-a-former-file.md) | An unmute sounded the tail of a stream's former file or input |
+| [bug-what-if-counts-on-paths-that-give-no-lock](bug-what-if-counts-on-paths-that-give-no-lock.md) | what-if counted on paths that give no lock |
+| [bug-what-if-misses-a-lossy-feeds-only-leg](bug-what-if-misses-a-lossy-feeds-only-leg.md) | what-if did not foresee silence for a lossy feed's only leg |
