@@ -49,3 +49,4 @@ A rack's dates end with its power, and it has none for a mute that comes with an
 - An unmute that is older than a saved mute of some of its outputs is superseded whole at that rack.
 - A rack that restarts forgets its dates, so a delayed mute then outlasts a later unmute.
 - In a lockstep rehearsal, clients and the plant have different clocks, so only prompt tries are dated.
+- By reading: a delayed request that mutes some outputs and unmutes others is not judged by the leader, and nor is an unmute for a rack of which a new store knows nothing yet. Once that rack has restarted, either can lift a later mute.

@@ -55,8 +55,8 @@ void remember_gap(StatusPoller::RecentGaps& gaps, const control::DeviceIncident&
 std::uint64_t digest_of(const std::vector<control::ListedDevice>& devices) {
   std::size_t digest = 0;
   for (const control::ListedDevice& device : devices) {
-    for (const auto& [route, stream, standing, reason, backup, unselected_arriving, lacks_input, is_untaken] :
-         device.routes) {
+    for (const auto& [route, stream, standing, reason, is_arriving, backup, unselected_arriving, lacks_input,
+                      is_untaken] : device.routes) {
       boost::hash_combine(digest, std::tie(device.node, route.output, route.stream.id, route.first_channel,
                                            route.channels, route.delay_samples, standing, reason, is_untaken));
       if (!route.backup) continue;

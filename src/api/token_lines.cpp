@@ -24,6 +24,12 @@ std::vector<std::string> zones_in(std::string_view limit) {
   return zones;
 }
 
+/// A zone's name may have a `#` in it, but one that begins a word or ends a name was meant as a comment.
+bool has_zones_in_a_comment(std::string_view limit) {
+  const std::size_t comment = std::min({limit.find(" #"), limit.find("\t#"), limit.find(",#"), limit.find("#,")});
+  return comment != limit.npos && limit.find(',', comment + 1) != limit.npos;
+}
+
 TokenLine read_line(const std::string& text) {
   TokenLine line{text};
   std::istringstream words(text);
@@ -41,7 +47,7 @@ TokenLine read_line(const std::string& text) {
     line.mistake = "write `operator NAME TOKEN` or `viewer NAME TOKEN`";
   } else if (!limit.empty() && (!operates || zones.empty())) {
     line.mistake = "only an operator's token may be followed by more, which is `zone=ZONE,ZONE`";
-  } else if (limit.find(',', limit.find(" #")) != std::string::npos) {
+  } else if (has_zones_in_a_comment(limit)) {
     line.mistake = "a `#` does not take zones away; delete them, and put any comment on a line of its own";
   } else if (token.size() < kShortestToken) {
     line.mistake = "that token could be guessed; make one with `openssl rand -hex 16`";

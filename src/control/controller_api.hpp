@@ -40,6 +40,7 @@ struct ListedRoute {
   std::string stream;
   Standing standing = Standing::unconfirmed;
   std::string reason;
+  bool is_arriving = false;  ///< on either network, even in a wrong format, as the receiver last said
   std::string backup{};
   std::optional<PerLeg<bool>> unselected_arriving{};  ///< if it has a backup, and the receiver has said
   bool unselected_lacks_input = false;                ///< one that the selected source has

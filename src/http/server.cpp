@@ -203,12 +203,12 @@ class Connection {
     co_return keep_alive_;
   }
 
-  /// A client can send its first request only once a stalled server has shaken hands.
+  /// A client can send its first request only once a stalled server has shaken hands. Idle time after that is no age.
   void date(Request& request) {
     request.unread = age_of_data(wire_.plain.socket());
     const Clock::time_point came = Clock::now() - request.unread;
     if (handshake_ && came - handshake_->ended < kPromptRequest)
-      request.connecting = std::max<Duration>(came - handshake_->began, 0s);
+      request.connecting = std::max<Duration>(std::min(came, handshake_->ended) - handshake_->began, 0s);
   }
 
   bool has_hung_up() {

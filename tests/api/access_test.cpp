@@ -89,6 +89,9 @@ TEST(TokenFile, WithAMistakeLeavesEachHolderTheLesserOfItsOldAndNewRights) {
   EXPECT_EQ(after("operator ben {} zone=stage", "operator ben {} zone=pa\noops"), viewer);
   EXPECT_EQ(after("operator ben {} zone=stage", "operator ben {}\noops"), on_stage);
   EXPECT_EQ(after("operator ben {} zone=stage,pa", "operator ben {} zone=stage #,pa"), viewer);
+  for (const char* line :
+       {"operator ben {} zone=stage\t#,pa", "operator ben {} zone=stage#,pa", "operator ben {} zone=stage,#foh,pa"})
+    EXPECT_EQ(after("operator ben {} zone=stage,foh,pa", line), viewer) << line;
   EXPECT_EQ(after("viewer ben {}", "operator ben {}\noops"), viewer);
   EXPECT_EQ(after("operator ben {}", "veiwer ben {}"), viewer);
   EXPECT_EQ(after("operator ben {}", "operator ben {} zones=stage"), viewer);

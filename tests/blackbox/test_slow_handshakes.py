@@ -30,8 +30,23 @@ tls.write(f"POST /api/v1/outputs?wait_ms=60000 HTTP/1.1\\r\\nhost: {sys.argv[1]}
 print(until_done(lambda: tls.read(65536)).decode())
 """
 
+# The connection is ready before the mute is given, as a browser's or a pool's may be.
+UNMUTE_ON_A_READY_CONNECTION = """
+import http.client, ssl, subprocess, sys, time
+client = http.client.HTTPSConnection(sys.argv[1], context=ssl.create_default_context(cafile=sys.argv[2]))
+began = time.monotonic()
+client.connect()
+time.sleep(0.1)
+subprocess.run(sys.argv[3:], check=True, capture_output=True)
+time.sleep(time.monotonic() - began)  # however long the handshake took, that is then less than the mute's age
+client.request("POST", "/api/v1/outputs?wait_ms=60000", '{"edits": [{"receiver": "amp", "output": 1, "muted": false}]}')
+answer = client.getresponse()
+print("HTTP/1.1", answer.status, answer.read())
+"""
 
-def test_an_unmute_that_waited_for_its_handshake_does_not_lift_a_later_mute(hall):
+
+def unmute_by(script, hall):
+    """The answer to the unmute, and whether the output is left muted."""
     plant = EditedPlant(hall, MUSIC, '{ stream = "music", to = "amp" }')
     control = plant.machines["control"]
     control.run(CORVANE, "key", "tls", API.partition(":")[0], cwd=hall.folder, check=True)
@@ -39,6 +54,15 @@ def test_an_unmute_that_waited_for_its_handshake_does_not_lift_a_later_mute(hall
     plant.start_device("box")
     plant.start_device("amp").await_line("output 1 plays music")
     mute = CORVANE, "output", "mute", "amp:1", "--controller", API, "--wait", hall.pace.limit(30)
-    done = control.run(sys.executable, "-c", UNMUTE_AROUND_A_MUTE, API, hall.folder / "authority.crt", *mute)
-    assert done.stdout.startswith("HTTP/1.1 409"), done.stdout + done.stderr
-    assert plant.get("outputs?receiver=amp")["outputs"][0]["muted"]
+    done = control.run(sys.executable, "-c", script, API, hall.folder / "authority.crt", *mute)
+    return done.stdout + done.stderr, plant.get("outputs?receiver=amp")["outputs"][0]["muted"]
+
+
+def test_an_unmute_that_waited_for_its_handshake_does_not_lift_a_later_mute(hall):
+    answer, is_muted = unmute_by(UNMUTE_AROUND_A_MUTE, hall)
+    assert answer.startswith("HTTP/1.1 409") and is_muted, answer
+
+
+def test_an_unmute_on_a_connection_that_lay_ready_lifts_an_earlier_mute(hall):
+    answer, is_muted = unmute_by(UNMUTE_ON_A_READY_CONNECTION, hall)
+    assert answer.startswith("HTTP/1.1 200") and not is_muted, answer

@@ -209,5 +209,46 @@ INSTANTIATE_TEST_SUITE_P(, ADelayedUnmute,
                                           testing::Values(Between::nothing, Between::rack_restarts,
                                                           Between::rack_is_off, Between::both_restart)));
 
+/// The rack and the controller have lost power after a mute, and only the controller is back when the unmute comes.
+class AnUnmuteAtPowerUp : public AtTheDesk {
+ protected:
+  Outcome unmute_aged(Duration age) {
+    EXPECT_EQ(ask(Patch{.settings = {{rack(0), 0, 1, Setting::mute, 1}}}).outcome, Outcome::acknowledged);
+    for (NodeId id = 0; id < model.plant().devices.size(); ++id) model.node(id).power_off();
+    model.run_for(5s);
+    model.controller().reboot();
+    model.run_for(5s);
+    Request unmute = request(Patch{.settings = {{rack(0), 0, 1, Setting::mute, 0}}});
+    unmute.ticket = desk().ticket();
+    unmute.age = age;
+    unmute.age_is_exact = true;
+    first_answer = desk().submit(unmute).outcome;
+    model.node(0).power_on();
+    model.run_for(1s);
+    unmute.age += 1s;
+    return outcome_after(5s, ask(unmute));
+  }
+
+  bool is_muted() { return model.node(0).settings[0][Setting::mute] != 0; }
+
+  Outcome first_answer = Outcome::refused;
+};
+
+TEST_F(AnUnmuteAtPowerUp, LeavesALaterMute) {
+  EXPECT_EQ(unmute_aged(20s), Outcome::superseded);
+  EXPECT_TRUE(is_muted());
+}
+
+TEST_F(AnUnmuteAtPowerUp, LiftsAnEarlierMuteOnceTheTimeIsKnown) {
+  EXPECT_EQ(unmute_aged(7s), Outcome::acknowledged);
+  EXPECT_FALSE(is_muted());
+}
+
+TEST_F(AnUnmuteAtPowerUp, NeedsNoTimeIfItWasGivenSinceTheControllerStarted) {
+  EXPECT_EQ(unmute_aged(2s), Outcome::acknowledged);
+  EXPECT_EQ(first_answer, Outcome::pending);
+  EXPECT_FALSE(is_muted());
+}
+
 }  // namespace
 }  // namespace corvane::control::test

@@ -99,6 +99,23 @@ TEST_F(EndedFork, NeedsConsentToDropAStreamThatTheOtherSideMayUseOutOfSight) {
   EXPECT_THAT(ask(keep), IsAcknowledged());
 }
 
+show::Show file_with_feed(std::string_view label, std::string_view binding) {
+  const std::string feed = fmt::format(
+      R"('mix', 'mics'], from = "desk" }}, {{ {} sdp = {}, name = ['truck')", binding,
+      R"("v=0\no=- 1 0 IN IP4 10.1.0.98\ns=truck\nt=0 0\nm=audio 5004 RTP/AVP 96\nc=IN IP4 239.69.0.2\na=rtpmap:96 L24/48000/2\n")");
+  return file_with(label, kMix, "name = 'amp'", feed);
+}
+
+TEST_F(EndedFork, LeavesAFeedTheSenderOfTheSideThatIsKept) {
+  ASSERT_THAT(apply(file_with_feed("first", "red_sender = '10.1.0.98',")), IsAcknowledged());
+  ASSERT_THAT(apply(file_with_feed("second", "")), IsAcknowledged());
+  fork(file_with_feed("laptop", ""));
+  ASSERT_THAT(apply(file_with_feed("main", "red_sender = '10.1.0.99',")), IsAcknowledged());
+  keep("amp");
+  ASSERT_EQ(desk().show()->feed_senders.size(), 1);
+  EXPECT_EQ(desk().show()->feed_senders.begin()->second.red, wire::Ipv4::of(10, 1, 0, 98));
+}
+
 TEST_F(EndedFork, CompletesTheMuteAndTheGainThatWaitedForIt) {
   fork();
   leave_pending("mute", set(Setting::mute, 1));

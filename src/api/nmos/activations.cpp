@@ -331,9 +331,9 @@ bool Connections::lacks_only_its_sender(const Activation& activation) const {
   const control::ListedDevice* receiver = device(activation.terminal->node);
   const media::Route* route = route_of(*activation.terminal);
   if (!route || !route->stream.dialect || !receiver->reachable.red || !receiver->reachable.blue) return false;
-  return receiver->health && std::ranges::none_of(receiver->health->routes, [&](const media::RouteStats& it) {
-           return it.stream == route->stream.id && it.legs.red.received + it.legs.blue.received > 0;
-         });
+  return std::ranges::none_of(receiver->routes, [&](const control::ListedRoute& it) {
+    return it.route.output == route->output && it.is_arriving;
+  });
 }
 
 bool Connections::is_unproved(const Activation& activation, const Reply& reply) const {

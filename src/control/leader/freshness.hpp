@@ -16,6 +16,7 @@ class Freshness {
   explicit Freshness(Mirrors& mirrors) : mirrors_(mirrors) {}
 
   void note_opened(LocalTime now) { opened_ = now; }
+  LocalTime opened() const { return opened_; }
   /// True until every receiver that is running has had time to be heard.
   bool has_just_opened(LocalTime now) const;
 

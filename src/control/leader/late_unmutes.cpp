@@ -46,6 +46,26 @@ bool has_set_a_mute(const proto::Receipt& receipt, const std::vector<bool>& outp
          });
 }
 
+/// Whether `op` would lift a mute that `is_chosen`, by its request and the time at which it was taken.
+bool lifts_any(const proto::Op& op, const Mirror& mirror, const auto& is_chosen) {
+  const std::vector<bool> lifted = lifted_by(op, mirror);
+  if (!has_any(lifted, 0, lifted.size())) return false;
+  for (const auto& [number, entry] : mirror.mailbox().entries()) {
+    const auto is_lifted = [&](const proto::Edit& it) {
+      return mutes(it) && has_any(lifted, it.route().output(), it.route().count());
+    };
+    if (std::ranges::any_of(entry.op.patch().edits(), is_lifted) &&
+        is_chosen(entry.op.request(), media::time_of({entry.op.accepted()})))
+      return true;
+  }
+  for (const proto::Row* row : mirror.table().rows(Table::Kind::kReceipt)) {
+    const proto::Receipt& receipt = row->receipt();
+    const ShowTime taken = ShowTime{} + 1us * static_cast<std::int64_t>(receipt.version());
+    if (has_set_a_mute(receipt, lifted) && is_chosen(receipt.request(), taken)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 void LateUnmutes::note(const proto::Op& op, LocalTime given) {
@@ -60,27 +80,17 @@ void LateUnmutes::note(const proto::Op& op, LocalTime given) {
 bool LateUnmutes::is_overtaken(const proto::Op& op, LocalTime given, const Mirror& mirror, std::optional<ShowTime> time,
                                LocalTime now) const {
   const LocalTime doubt_ends = given + kDoubtOfDates;
-  const std::vector<bool> lifted = doubt_ends < now ? lifted_by(op, mirror) : std::vector<bool>{};
-  if (!has_any(lifted, 0, lifted.size())) return false;
+  if (doubt_ends >= now) return false;
   // An earlier leader's mute counts from when that took it, or its receiver did. So doubt favours silence.
   const auto is_later = [&](RequestKey request, ShowTime taken) {
     if (const auto known = given_.find(request); known != given_.end()) return known->second > doubt_ends;
     return time && taken < *time + kClockDoubt && now - (*time - taken) > doubt_ends;
   };
-  for (const auto& [number, entry] : mirror.mailbox().entries()) {
-    const auto is_lifted = [&](const proto::Edit& it) {
-      return mutes(it) && has_any(lifted, it.route().output(), it.route().count());
-    };
-    if (std::ranges::any_of(entry.op.patch().edits(), is_lifted) &&
-        is_later(entry.op.request(), media::time_of({entry.op.accepted()})))
-      return true;
-  }
-  for (const proto::Row* row : mirror.table().rows(Table::Kind::kReceipt)) {
-    const proto::Receipt& receipt = row->receipt();
-    const ShowTime taken = ShowTime{} + 1us * static_cast<std::int64_t>(receipt.version());
-    if (has_set_a_mute(receipt, lifted) && is_later(receipt.request(), taken)) return true;
-  }
-  return false;
+  return lifts_any(op, mirror, is_later);
+}
+
+bool LateUnmutes::needs_time(const proto::Op& op, const Mirror& mirror) const {
+  return lifts_any(op, mirror, [&](RequestKey request, ShowTime) { return !given_.contains(request); });
 }
 
 }  // namespace corvane::control

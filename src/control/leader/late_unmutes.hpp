@@ -19,6 +19,9 @@ class LateUnmutes {
   bool is_overtaken(const proto::Op& op, LocalTime given, const Mirror& mirror, std::optional<ShowTime> time,
                     LocalTime now) const;
 
+  /// Whether only the show time can tell that, since `op` would lift a mute that an earlier leader took.
+  bool needs_time(const proto::Op& op, const Mirror& mirror) const;
+
  private:
   std::map<RequestKey, LocalTime> given_;  ///< of the requests that mute or unmute
   std::deque<RequestKey> in_order_;

@@ -73,6 +73,12 @@ class RouteLister {
     }
     ListedRoute listed{route_of(feed, first.stream), first.name, standing, std::move(reason)};
     listed.is_untaken = standing == Standing::unconfirmed && is_untaken(feed);
+    if (standing != Standing::unconfirmed) {
+      const std::vector<Playing>& all = mirror_.link().status()->playing;
+      const auto playing = std::ranges::find(all, feed, &Playing::feed);
+      listed.is_arriving =
+          playing != all.end() && (playing->arriving.red || playing->arriving.blue || playing->wrong_stream);
+    }
     if (backup) add_backup(feed, *backup, listed);
     return listed;
   }

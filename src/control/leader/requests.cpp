@@ -477,8 +477,14 @@ Checked<> Requests::make_room(const Parts& parts, LocalTime now) {
 
 Reply Requests::queue(const Try& asked, const std::vector<Uid>& listed, Parts parts, bool is_vetted,
                       const std::optional<proto::Op::End>& refusal, Version first_tried) {
-  if (const Checked<> room = make_room(parts, asked.now); !room) return unavailable(room.error().reason);
   const Request& request = asked.request;
+  const LocalTime given = asked.now - request.age;
+  // An earlier leader's mutes are dated by show time. None is later than what was given in this term.
+  if (given < receivers_.freshness().opened() && !receivers_.time().show_time(asked.now) &&
+      std::ranges::any_of(parts,
+                          [&](const auto& it) { return late_unmutes_.needs_time(it.second, receivers_.at(it.first)); }))
+    return unavailable("it may be older than the mute, and no device has told the controller the show time yet");
+  if (const Checked<> room = make_room(parts, asked.now); !room) return unavailable(room.error().reason);
   RequestLog::Entry entry = entry_for(asked);
   entry.patched = outputs_patched(parts, receivers_);
   entry.patched_at = request.at ? request.at : entry.time;
@@ -507,7 +513,6 @@ Reply Requests::queue(const Try& asked, const std::vector<Uid>& listed, Parts pa
   for (auto& [uid, op] : parts) {
     op.MergeFrom(common);
     if (op.has_at()) entry.reply.at = {op.at()};
-    const LocalTime given = asked.now - request.age;
     if (late_unmutes_.is_overtaken(op, given, receivers_.at(uid), entry.time, asked.now))
       set_ending(op, ending_of(Receipt::SUPERSEDED, "a later mute overtook it"));
     late_unmutes_.note(op, given);

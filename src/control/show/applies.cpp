@@ -301,6 +301,7 @@ Result<Applies::Proposal> Applies::propose(const ApplyShow& apply, std::uint64_t
   // A file that names no sender leaves a feed the one that it had.
   *version.mutable_feed_senders() =
       list_of(apply.kind == Kind::reset ? senders_after_reset(running, context_.show, *next)
+              : kept                    ? known_senders(kept->value->version(), *next)
                                         : known_senders(running, context_.show));
   known.time ? version.set_accepted(media::sample_at(*known.time).n) : version.clear_accepted();
   for (const OtherVersion* fork : forks) {

@@ -253,7 +253,7 @@ async function deliver(mine: Open, onAccepted?: (reply: Reply) => Promise<void>)
       if (mine.mayRemove) sent.may_remove = [...(request.may_remove ?? []), ...mine.mayRemove];
       // A later mute waits until an unmute is accepted, so the news of that must not be held back for its outcome.
       const waitMs = mine.change.queue === "mutes" && !isMute(mine.change) && !mine.accepted ? 0 : 1000;
-      const age = mine.change.queue === "mutes" ? `&age_ms=${Math.floor(performance.now() - mine.givenAt)}` : "";
+      const age = mine.change.queue === "mutes" || path === "/outputs/tone" ? `&age_ms=${Math.floor(performance.now() - mine.givenAt)}` : "";
       // This controller may be dead, and any other passes a mute on to the racks.
       for (const peer of isMute(mine.change) && !mine.accepted ? otherControllers() : [])
         ask(`${path}?wait_ms=0${age}`, { method, body: sent, of: peer, patienceMs: 1000 }).catch(() => {});
