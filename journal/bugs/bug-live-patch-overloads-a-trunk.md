@@ -10,4 +10,4 @@
 
 **Test.** `test_a_deployed_plant_refuses_what_its_trunks_cannot_carry_and_names_a_node_that_has_no_port`.
 
-**Cost.** A switch's file has a new key, `bandwidth`. Until every switch has that and has reported to the leader, trunks are not checked.
+**Cost.** A switch's file has a new key, `bandwidth`. A machine's trunks are not checked until its switches have that, and have reported to the leader.

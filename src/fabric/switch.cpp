@@ -49,7 +49,7 @@ Switch::Switch(const SwitchConfig& config, const platform::Platform& platform, p
       status_reporter_(config.herald, ports.count(), platform, *this),
       timing_(config.timing),
       neighbours_(config.neighbours),
-      store_(platform.disk, config.show) {
+      store_(platform.disk, config.show, !config.forwarding.lines.empty()) {
   CORVANE_ASSERT(config.ports.size() == ports.count());
   guards_.resize(ports.count());
   TimingPorts& own = *this;

@@ -29,10 +29,13 @@ LocalTime SwitchStore::serve(LocalTime now) {
       is_open_ = true;
       const auto found = opened->contents.find(kKey);
       if (found == opened->contents.end()) continue;
-      auto stored = control::from_stored<control::SwitchSettings>(found->second).value_or(control::SwitchSettings{});
-      if (stored.show != 0 && stored.show != (settings_.show != 0 ? settings_.show : show_)) continue;
-      saved_ = stored.version;
-      offer(stored);
+      auto stored = control::from_stored<control::SwitchSettings>(found->second);
+      if (!stored || (stored->show != 0 && stored->show != (settings_.show != 0 ? settings_.show : show_))) continue;
+      if (asks_again_) stored->version = 0;
+      saved_ = stored->version;
+      if (settings_.version != 0 && stored->version <= settings_.version) continue;
+      settings_ = std::move(*stored);
+      has_news_ = true;
     } else {
       has_failed_ |= !is_open_;
       if (saving_) saved_ = *std::exchange(saving_, std::nullopt);

@@ -10,8 +10,10 @@ namespace corvane::nodes {
 
 class SwitchStore {
  public:
-  /// What the disk has of another show than `show` is ignored.
-  SwitchStore(platform::Disk& disk, Uid show) : disk_(disk), show_(show) {}
+  /// What the disk has of another show than `show` is ignored. A version's number proves little of a real disk, which
+  /// may be from an earlier run of the show, or from before an upgrade or a new port. So with `asks_again` its settings
+  /// count as version zero, and serve only until a controller speaks.
+  SwitchStore(platform::Disk& disk, Uid show, bool asks_again) : disk_(disk), show_(show), asks_again_(asks_again) {}
 
   /// Ignores any of the same show that is not later than the one it has.
   void offer(control::SwitchSettings settings);
@@ -30,6 +32,7 @@ class SwitchStore {
 
   platform::Disk& disk_;
   Uid show_;
+  bool asks_again_;
   control::SwitchSettings settings_;
   bool has_news_ = false;
   bool is_busy_ = true;

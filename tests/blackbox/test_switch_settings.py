@@ -82,6 +82,32 @@ def test_a_transparent_switch_takes_no_tick_that_would_hold_ptp_for_longer_than_
         red.await_line(f"running, with a tick of {tick} µs")
 
 
+@at_paces("content")
+def test_a_switch_gives_up_the_later_version_that_its_disk_has_of_an_earlier_run(tmp_path, pace):
+    with contextlib.ExitStack() as cleanup:
+        machine = Machine(tmp_path, pace, cleanup, SHOW.replace("KIND", "boundary"), ["gm", "box", "amp", "core-red"])
+
+        def start(run):
+            red = machine.start("switch", "core-red", "--sockets", tmp_path / "jacks", "--key", tmp_path, "--disks", tmp_path)
+            control = machine.start_node("controller", "control", "--store", tmp_path / f"{run}.db", "--api", machine.api, key="show")
+            devices = [machine.start_node("device", name, "--disk", tmp_path / f"{name}-{run}.disk") for name in ("box", "amp")]
+            return red, control, machine.start_node("grandmaster", "gm"), *devices
+
+        first = start("first")
+        shorter = as_file(re.sub(r'latency = ".*"', 'latency = "8ms"', machine.show.read_text()), tmp_path / "shorter.toml")
+
+        def is_saved():
+            done = machine.ask("show", "apply", shorter, "--controller", machine.api)
+            return done.returncode == 0 and "the tick is now 200 µs" in first[0].log.read_text()
+
+        pace.wait_for(is_saved, 60, first[0].log.read_text)
+        for program in first:
+            program.interrupt()
+        red, *_ = start("second")
+        red.await_line("200 µs")
+        pace.wait_for(lambda: "the tick is now 500 µs" in red.log.read_text(), 60, red.log.read_text)
+
+
 DEPLOYED = """
 name = "Three machines"
 latency = "2s"
@@ -120,3 +146,28 @@ def test_a_deployed_plant_refuses_what_its_trunks_cannot_carry_and_names_a_node_
         CONTENT.wait_for(lambda: "the trunks of c would carry" in said("route", "add", "s-3", "amp-c:5"), 30)
         await_success(a, "route", "remove", "amp-c:3")
         await_success(a, "route", "add", "s-3", "amp-c:5")
+
+        # Packets of 24 samples would fit at the longer latency.
+        for samples, latency in (6, "2s"), (24, "4ms"):
+            heavier = show.read_text().replace("count = 4", f"count = 4, packet_samples = {samples}").replace("2s", latency)
+            heavier = as_file(heavier, tmp_path / "heavier.toml")
+            CONTENT.wait_for(lambda: "the trunks of c would carry" in said("show", "apply", heavier), 30, lambda: said("show", "apply", heavier))
+
+
+def test_a_machine_that_is_off_lifts_no_limit_of_anothers_trunks(tmp_path):
+    write_noise(tmp_path / "music.wav")
+    show = as_file(DEPLOYED.replace("device = [", 'device = [{ name = "spare-d", kind = "amplifier" }, '), tmp_path / "show.toml")
+    machines = MACHINES.replace("\n]", '\n  { name = "d", host = "10.9.0.4", cores = 2, holds = ["*-d"] },\n]')
+    with open_hall(tmp_path, own_mounts=True) as hall:
+        a, *_ = [server.install() for server in servers_in(hall, deployed(tmp_path, show, machines))[:3]]
+        await_sound(CONTENT, tmp_path / "heard/amp-c.wav", 0.2)
+        await_success(a, "route", "add", "s-2", "amp-c:3")
+
+        # A patch that comes before the switches' first reports is let through.
+        def is_refused():
+            done = a.run(*crew_command(tmp_path, "route", "add", "s-3", "amp-c:5"))
+            if done.returncode in (0, 3):
+                await_success(a, "route", "remove", "amp-c:5")
+            return "the trunks of c would carry" in done.stdout + done.stderr
+
+        CONTENT.wait_for(is_refused, 60)

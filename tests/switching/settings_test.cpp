@@ -172,6 +172,15 @@ TEST_P(EachKindOfSwitch, IsSaidToNeedARestartForAnotherKindOfClockUntilTheShowGo
   EXPECT_EQ(applied.needs_restart(), "");
 }
 
+TEST_P(EachKindOfSwitch, HasTheTickThatTheManualGivesForEachLatency) {
+  ManagedSwitch it(file(), is_of_machine());
+  for (const auto& [latency, usual, on_trunks] : std::vector<std::tuple<std::string, Duration, Duration>>{
+           {"500ms", 500us, 2ms}, {"75ms", 500us, 1500us}, {"8ms", 200us, 200us}, {"4ms", 100us, 100us}}) {
+    it.apply(with(file(), "40ms", latency));
+    EXPECT_EQ(it.group().tick(), is_of_machine() ? on_trunks : usual) << latency;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Switches, EachKindOfSwitch, testing::Values("boundary", "transparent", "unaware", "machine"),
                          [](const auto& it) { return it.param; });
 

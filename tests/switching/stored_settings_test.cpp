@@ -15,7 +15,7 @@ std::optional<control::SwitchSettings> read_for(const std::string& show_name) {
   std::filesystem::copy_file(CORVANE_SOURCE_DIR "/tests/samples/remembered/lines.disk", folder.path() / "disk");
   os::FileDisk disk(folder.path() / "disk");
   const std::string file = "name = '" + show_name + "'\ngrandmaster = [{ name = 'gm' }]";
-  nodes::SwitchStore store(disk, show::parse_show(file).value().uid);
+  nodes::SwitchStore store(disk, show::parse_show(file).value().uid, true);
   while (store.run({}) != LocalTime::never()) {
   }
   const control::SwitchSettings* settings = store.take_news();

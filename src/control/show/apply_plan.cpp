@@ -413,6 +413,23 @@ void add_streams_of(const std::vector<Edit>& edits, const Plant& plant, std::map
   }
 }
 
+/// The same machines, at the next version's latency.
+std::shared_ptr<const MachineMap> machines_under(const CompiledShow& next, const Plant& current) {
+  if (!current.machines) return nullptr;
+  auto map = std::make_shared<MachineMap>(*current.machines);
+  map->shortest_latency = next.switch_settings_of(std::nullopt).forwarding->latency.shortest;
+  return map;
+}
+
+/// The same routes may cost more in the next version. Trunks that are too full already stop no edit that adds nothing.
+Result<> check_trunks(const ApplyFacts& facts, const Admission& afterwards) {
+  if (!facts.show.plant.machines) return {};
+  Admission present(facts.show.plant);
+  if (afterwards.check_trunks_against(present)) return {};
+  for (const auto& [uid, mirror] : facts.mirrors) present.claim(uid, mirror.streams());
+  return afterwards.check_trunks_against(present);
+}
+
 }  // namespace
 
 const Plant::Device* same_in(const Plant& plant, const Plant::Device& device) {
@@ -468,7 +485,7 @@ ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next, const st
 
   const std::set<StreamKey> altered(plan.receipt.altered_streams().begin(), plan.receipt.altered_streams().end());
 
-  next.plant.machines = facts.show.plant.machines;
+  next.plant.machines = machines_under(next, current);
   Admission afterwards(next.plant);
   Admission meanwhile(next.plant);  // a switch counts the old stream and the new
   std::map<Uid, Streams> wanted = streams_in_file(next.plant);
@@ -518,7 +535,9 @@ ApplyPlan plan_apply(const ApplyFacts& facts, const CompiledShow& next, const st
   if (asked.is_patched_first) wanted.clear();
   add_streams_of(asked.then_patched, next.plant, wanted);
   for (const auto& [device, streams] : wanted) afterwards.claim(device, streams);
-  plan.room = afterwards.check().and_then([&] { return meanwhile.admit(wanted); });
+  plan.room = afterwards.check().and_then([&] { return meanwhile.admit(wanted); }).and_then([&] {
+    return check_trunks(facts, afterwards);
+  });
   for (const Uid device : unheard) wanted.erase(device);
   plan.room_beside_unheard = meanwhile.admit_beside(unheard, wanted);
   return plan;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "control/stored.hpp"
@@ -43,7 +44,8 @@ void SwitchServer::follow(ShowVersion version) {
   map_machines();
 }
 
-// A machine's switches are NAME.red and NAME.blue, and each names the switches below it among its lines.
+// A machine's switches are NAME.red and NAME.blue, and each names the switches below it among its lines. A machine that
+// has not been heard is left out, so that one that is off lifts no other's limit.
 void SwitchServer::map_machines() {
   show_.plant.machines = nullptr;
   const auto is_known = [&](const auto& each) {
@@ -51,19 +53,24 @@ void SwitchServer::map_machines() {
     return hardware && hardware->bandwidth > 0 && hardware->mtu >= kLeastMtu;
   };
   const std::map<Uid, std::string>& names = sender_.machine_switches();
-  if (names.empty() || !std::ranges::all_of(names, is_known)) return;
+  std::vector<std::pair<Uid, std::string>> known;
+  std::ranges::copy_if(names, std::back_inserter(known), is_known);
+  if (known.empty()) return;
+  const auto machine_of = [](const std::string& name) { return name.substr(0, name.rfind('.')); };
   auto map = std::make_shared<MachineMap>();
   std::map<std::string, std::size_t> positions;
   std::map<Uid, std::size_t> by_line;
-  for (const auto& [uid, name] : names) {
+  for (const auto& [uid, name] : known) {
     const Entry& entry = switches_.at(uid);
-    const auto [at, is_new] = positions.try_emplace(name.substr(0, name.rfind('.')), positions.size());
+    const auto [at, is_new] = positions.try_emplace(machine_of(name), positions.size());
     if (is_new) map->machines.push_back({at->first, static_cast<double>(entry.hardware->bandwidth)});
-    by_line[holder_of(name)] = at->second;
     map->mtu = entry.hardware->mtu;
     map->shortest_latency = entry.settings.forwarding->latency.shortest;
   }
   for (const auto& [uid, name] : names) {
+    if (const auto at = positions.find(machine_of(name)); at != positions.end()) by_line[holder_of(name)] = at->second;
+  }
+  for (const auto& [uid, name] : known) {
     const Entry& entry = switches_.at(uid);
     const std::size_t own = by_line.at(holder_of(name));
     const auto& by_name = cables().by_name[entry.network];
@@ -119,7 +126,8 @@ void SwitchServer::hear(Uid node, Leg leg, const StatusReport& report, LocalTime
 }
 
 bool SwitchServer::lacks(const Entry& entry, ShowVersion version, LocalTime now) const {
-  return is_recent(entry.heard, now) && version > std::max(entry.saved, entry.starts_with);
+  // A real switch may have begun with another file, or with an old disk.
+  return is_recent(entry.heard, now) && version > std::max(entry.saved, entry.hardware ? 0 : entry.starts_with);
 }
 
 LocalTime SwitchServer::send(LocalTime now) {

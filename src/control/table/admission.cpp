@@ -163,19 +163,27 @@ Result<> Admission::admit(const std::map<Uid, Streams>& more) const {
       .and_then([&] { return check_trunks(wanted); });
 }
 
-Result<> Admission::check_trunks(const Wanted& more) const {
-  if (!plant_.machines) return {};
+TrunkRoom& Admission::trunks() const {
   if (!trunks_ || !trunks_->is_current()) {
     trunks_.emplace(plant_);
     for (std::size_t device = 0; device < claims_.size(); ++device) {
       for (const StreamId stream : claims_[device]) trunks_->count({stream, device}, 1);
     }
   }
+  return *trunks_;
+}
+
+Result<> Admission::check_trunks_against(const Admission& before) const {
+  return plant_.machines ? trunks().check_against(before.trunks()) : Result<>();
+}
+
+Result<> Admission::check_trunks(const Wanted& more) const {
+  if (!plant_.machines) return {};
   std::vector<TrunkRoom::Claim> claims;
   for (const auto& [device, streams] : more) {
     for (const StreamId stream : streams) claims.push_back({stream, device});
   }
-  return trunks_->admit(claims);
+  return trunks().admit(claims);
 }
 
 void Admission::set_sound_system(Uid device, SoundSystem delays) {

@@ -35,6 +35,10 @@ class Admission {
   /// buffer would overflow, a machine whose trunks would, or a route that the latency would no longer hold.
   Result<> admit(const std::map<Uid, Streams>& more) const;
 
+  /// Whether the trunks have room for all that is claimed, or carry no more than they do for `before`, which is of
+  /// another version of the show on the same machines.
+  Result<> check_trunks_against(const Admission& before) const;
+
   /// Whether there is room for them even if the `unheard` devices take more than they claim: two of the show's streams
   /// for each output, the one that plays and one that is armed, or as many foreign ones as their links carry. If not,
   /// it names a link and a device.
@@ -84,6 +88,7 @@ class Admission {
   Result<> check(const std::map<Lane, double>& loads) const;
   LinkId slowest_before(Lane lane, std::size_t sender, std::size_t receiver) const;
   Result<> check_bursts(const Wanted& more) const;
+  TrunkRoom& trunks() const;
   Result<> check_trunks(const Wanted& more) const;
   Result<> check_latency(const Wanted& more) const;
   void allow_for(Slowest& slowest, Lane lane, double audio_bytes) const;

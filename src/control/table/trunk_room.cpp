@@ -41,11 +41,16 @@ Result<> TrunkRoom::admit(std::span<const Claim> more) {
   const TrunkTally after = tally_;
   for (const Claim claim : more) count(claim, -1);
   tally_ = before;
+  return check(before, after);
+}
+
+Result<> TrunkRoom::check(const TrunkTally& before, const TrunkTally& after) const {
+  constexpr double kRounding = 1;  // the same routes may have been added up in another order
   for (std::size_t each = 0; each < map_->machines.size(); ++each) {
     const MachineMap::Machine& machine = map_->machines[each];
     for (const auto way : {&TrunkTally::Load::bits_in, &TrunkTally::Load::bits_out}) {
       const double bits = after.of(each).*way;
-      if (bits <= before.of(each).*way || bits <= kMostLinkShare * machine.bits_per_second) continue;
+      if (bits <= before.of(each).*way + kRounding || bits <= kMostLinkShare * machine.bits_per_second) continue;
       return fail(
           "the trunks of {} would carry {:.1f} Mb/s {}, and have room for {:.1f}: remove a route that crosses them "
           "first, or deploy again with `bandwidth = \"{:.0f}M\"` if its line has that",

@@ -30,7 +30,11 @@ class TrunkRoom {
   /// Fails if they would fill a machine's line beyond its share, or further. It leaves all as it was.
   Result<> admit(std::span<const Claim> more);
 
+  /// Fails if a machine's line is filled beyond its share, and further than in `before`, which has the same machines.
+  Result<> check_against(const TrunkRoom& before) const { return check(before.tally_, tally_); }
+
  private:
+  Result<> check(const TrunkTally& before, const TrunkTally& after) const;
   std::vector<std::size_t> way_to_root(std::size_t device, Leg leg) const;
 
   const Plant& plant_;
