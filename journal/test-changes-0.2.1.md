@@ -52,8 +52,11 @@ Each verdict is by a model that did not write the change, and by reading, unless
 | `KeepTrueBoundsWhenAll…` proves its fault on the clocks, and not the outputs | As strict |
 | `Trunk.FollowsACallerWhoseAddressChanges…` | Unchanged, but it holds for only 184 seeds of 300. A twin with no loss runs on 20 |
 | `LongFile.ThatIsCutShortPlays…` is removed, and a foreign camera's test sends a picture first | Right. The first had pinned the bug. The product no longer shows a camera's first picture |
-| Some fifty cases of mended bugs left `tests/bugs` | Most were replaced by unit, simulator or fake-clock tests, so their programs no longer run on the wall clock |
+| 56 cases of mended bugs left `tests/bugs` | Most were replaced by unit, simulator or fake-clock tests, so their programs no longer run on the wall clock |
 | The overlays' tests are deleted. That of leaving them starts from a stored index | Weaker: it runs no overlay. An independent test did the real upgrade once, and found that it needs a `declare-off` |
+| A second controller on SQLite takes over, NMOS gets 500 with a network down, and a full mailbox's gains differ | Right. The first two had pinned their bugs |
+| `TheTickOnTrunks` is deleted with its mode | It left a machine's tick unchecked, so a test was added |
+| The test of a flood declares its eight streams | Narrower: groups that the show lacks have no limit of bytes |
 | `Telemetry.ALongOutageIsOneIncident…` overflows over 1,000 outputs, since one output's gaps are now joined | Nobody checked |
 | The console's tests ignore the host's stalls, but for that of "No contact" | Nobody checked |
 | The checker keeps a sender's lack of time through a receiver's freeze, and has four new allowances, each with a planted fault | Nobody checked |

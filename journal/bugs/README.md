@@ -1067,3 +1067,12 @@ The [known issues](../../docs/reference/known-issues.md) are those that are open
 | [bug-unmute-sounded-a-former-file](bug-unmute-sounded-a-former-file.md) | An unmute sounded the tail of a stream's former file or input |
 | [bug-what-if-counts-on-paths-that-give-no-lock](bug-what-if-counts-on-paths-that-give-no-lock.md) | what-if counted on paths that give no lock |
 | [bug-what-if-misses-a-lossy-feeds-only-leg](bug-what-if-misses-a-lossy-feeds-only-leg.md) | what-if did not foresee silence for a lossy feed's only leg |
+| [bug-apply-of-heavier-streams-overloads-a-trunk](bug-apply-of-heavier-streams-overloads-a-trunk.md) | An apply that made routed streams heavier was not held to the trunks |
+| [bug-consoles-tone-began-after-its-time](bug-consoles-tone-began-after-its-time.md) | The console's tone began after its time |
+| [bug-idle-connection-aged-an-unmute](bug-idle-connection-aged-an-unmute.md) | A fresh unmute was superseded on a connection that lay ready |
+| [bug-keep-bound-a-feed-to-the-losers-sender](bug-keep-bound-a-feed-to-the-losers-sender.md) | `show keep` bound a feed to the losing side's sender |
+| [bug-machine-that-is-off-lifts-the-trunks-limits](bug-machine-that-is-off-lifts-the-trunks-limits.md) | One machine that was off lifted the limit of every trunk |
+| [bug-nmos-took-a-sender-on-red-for-off](bug-nmos-took-a-sender-on-red-for-off.md) | NMOS answered 200 for a foreign sender that reached only red |
+| [bug-old-unmute-came-before-show-time](bug-old-unmute-came-before-show-time.md) | A delayed unmute lifted a later mute after a power cut |
+| [bug-switch-trusts-an-old-disk](bug-switch-trusts-an-old-disk.md) | A switch kept the settings of an old disk, whatever the controller had |
+| [bug-zone-commented-out-after-a-tab](bug-zone-commented-out-after-a-tab.md) | A zone that was commented out after a tab was still granted |

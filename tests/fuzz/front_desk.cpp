@@ -17,9 +17,11 @@ struct Client final : http::Responder {
   std::optional<http::Response> response;
 };
 
-const api::ShowLog& show_log() {
-  static const api::ShowLog log = api::ShowLog::open(recording().folder / "show-log.jsonl").value();
-  return log;
+/// An empty one, so that no input depends on those before it.
+api::ShowLog show_log() {
+  const std::filesystem::path file = recording().folder / "show-log.jsonl";
+  std::filesystem::remove(file);
+  return api::ShowLog::open(file).value();
 }
 
 }  // namespace
