@@ -63,7 +63,7 @@ Each verdict is by a model that did not write the change, and by reading, unless
 | The guide's last report may have gaps, though none that is avoidable | Looser. The guest desk reports its wait if the reader takes over a second to apply. The test failed for that on a loaded host. Nobody checked |
 | Night 2100000504 left the expected failures | It passes by chance, and is not traced |
 
-Night 2000031001 of `swarm --mixed` is `wrong`, and is in no list. A higher gain waits 45 ms for a source that a version of the show had replaced, as it should. The checker knows that wait only after a patch.
+Night 2000031001 of `swarm --mixed` is `wrong`, and is an expected failure. A higher gain waits 45 ms for a source that a version of the show had replaced, as it should. The checker knows that wait only after a patch.
 
 ## Night 580000871
 
